@@ -89,12 +89,17 @@ class Job:
         return Result(self._suite, self._output, verdict, cost)
 
 
+def _urgency(suite: Suite, costs: Costs) -> tuple[bool, bool, int]:
+    """The static checks lead, since they fail most often and their failures take least time to mend."""
+    return suite.is_static, suite.own_cores > 0, costs.of(suite).seconds
+
+
 def run(
     suites: list[Suite], costs: Costs, command: Command, logs: Path, limit_seconds: float, *, show_logs: bool = False
 ) -> Iterator[Result]:
     """Nothing overtakes the head of the queue, or light suites would keep a heavy one waiting until the end."""
     machine = Machine(os.sched_getaffinity(0), int(MEMORY_SHARE * os.sysconf("SC_PHYS_PAGES") / PAGES_PER_MB))
-    queue = deque(sorted(suites, key=lambda suite: (suite.own_cores > 0, costs.of(suite).seconds), reverse=True))
+    queue = deque(sorted(suites, key=lambda suite: _urgency(suite, costs), reverse=True))
     running: dict[Job, Booking] = {}
     try:
         while queue or running:

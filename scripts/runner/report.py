@@ -13,10 +13,19 @@ LINE_WIDTH = 300
 
 def progress(result: Result, done: int, total: int) -> str:
     cost = result.cost
-    return (
+    line = (
         f"{done:3}/{total} {'FAILED' if result.verdict.failures else 'ok':6} {result.suite.name:32}"
         f"{cost.tests:5} tests {cost.seconds:4} s {cost.cpu_seconds:5} CPU s {cost.memory_mb:6} MB"
     )
+    return "\n".join([line, *_reasons(result)])
+
+
+def _reasons(result: Result) -> list[str]:
+    failures = result.verdict.failures
+    lines = textwrap.indent("\n".join(failures[:FAILURES_PER_SUITE]), "    ").splitlines()
+    if (more := len(failures) - FAILURES_PER_SUITE) > 0:
+        lines.append(f"    and {more} more")
+    return [line[:LINE_WIDTH] for line in lines]
 
 
 def summary(results: list[Result], costs: Costs, seconds: float) -> str:
@@ -30,11 +39,7 @@ def summary(results: list[Result], costs: Costs, seconds: float) -> str:
         if result.cost.tests < recorded and not result.suite.methods and result not in failed:
             lines.append(f"{result.suite.name} has {result.cost.tests} tests, and had {recorded} when it was recorded.")
     for result in failed:
-        lines += ["", f"FAILED {result.suite.name}: see {result.output / 'log'}"]
-        for failure in result.verdict.failures[:FAILURES_PER_SUITE]:
-            lines += textwrap.indent(failure, "    ").splitlines()
-        if (more := len(result.verdict.failures) - FAILURES_PER_SUITE) > 0:
-            lines.append(f"    and {more} more")
+        lines += ["", f"FAILED {result.suite.name}: see {result.output / 'log'}", *_reasons(result)]
     lines += [
         "",
         f"{len(results)} suites took {seconds:.0f} s, and {sum(each.cost.cpu_seconds for each in results)} s of CPU.",

@@ -33,6 +33,11 @@ class Suite:
     def is_java(self) -> bool:
         return self.kind in (Kind.UNIT, Kind.CLUSTER)
 
+    @property
+    def is_static(self) -> bool:
+        """It judges the sources without running them."""
+        return self.kind == Kind.LINT or self.name == "LayeringTest"
+
 
 def discover() -> list[Suite]:
     linters = [Suite(f"lint-{part}", Kind.LINT, ROOT, (part,)) for part in ("java", "scripts")]

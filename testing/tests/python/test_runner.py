@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from runner import jobs
+from runner import jobs, report
 from runner.costs import Cost, Costs
 from runner.machine import Machine
 from runner.results import Verdict
@@ -35,6 +35,21 @@ def run(directory: Path, script: str, limit_seconds: float = 300) -> Verdict:
 )
 def test_a_suite_passes_only_if_it_ran_a_test_and_ended_well(tmp_path: Path, script: str, failures: list[str]) -> None:
     assert run(tmp_path, script).failures == failures
+
+
+def test_the_static_checks_start_first_and_a_failure_says_why_at_once(tmp_path: Path) -> None:
+    names = ["DiskPairsIT", "LayeringTest", "MainPathIT", "lint-scripts"]
+    suites, started = named(discover(), names), []
+
+    def command(suite: Suite, output: Path) -> list[str]:
+        started.append(suite.name)
+        return ["sh", "-c", "echo no good; exit 1", str(output)]
+
+    results = list(jobs.run(suites, Costs(), command, tmp_path, 300))
+
+    assert set(started[:2]) == {"LayeringTest", "lint-scripts"}
+    assert started[2:] == ["DiskPairsIT", "MainPathIT"]
+    assert "no good" in report.progress(results[0], 1, len(results))
 
 
 def test_a_suite_that_hangs_fails(tmp_path: Path) -> None:

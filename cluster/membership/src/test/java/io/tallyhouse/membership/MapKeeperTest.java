@@ -65,13 +65,13 @@ class MapKeeperTest {
         keeper.adopt(StoredMaps.toStored(named).toByteString());
         assertThat(home.preparedLevel()).isEqualTo(Level.FIVE);
 
-        keeper.adopt(
-                StoredMaps.toStored(named.raisedTo(Level.SIX).asNextVersion()).toByteString());
-        assertThat(home.preparedLevel()).isEqualTo(Level.SIX);
+        keeper.adopt(StoredMaps.toStored(named.raisedTo(Level.NEWEST).asNextVersion())
+                .toByteString());
+        assertThat(home.preparedLevel()).isEqualTo(Level.NEWEST);
 
         Topology ofARebuiltRoot = named.asNextVersion().asNextVersion();
         keeper.adopt(StoredMaps.toStored(ofARebuiltRoot).toByteString());
-        assertThat(new MapKeeper(home).topology()).isEqualTo(ofARebuiltRoot.raisedTo(Level.SIX));
+        assertThat(new MapKeeper(home).topology()).isEqualTo(ofARebuiltRoot.raisedTo(Level.NEWEST));
     }
 
     private static Topology firstMap(int nodes) {

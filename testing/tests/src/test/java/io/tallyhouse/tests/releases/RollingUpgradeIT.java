@@ -78,7 +78,7 @@ class RollingUpgradeIT {
     @Test
     @Order(1)
     void nodesRollForwardAndBackUnderLoadAndNoRequestFails() throws Exception {
-        command("upgrade status").failsWith(1, "runs release " + OLD);
+        assertStatus(6, OLD, OLD, OLD);
         try (UpgradeTraffic traffic = new UpgradeTraffic(client, cluster.description())) {
             roll(traffic, "node1");
             assertStatus(6, NEW, OLD, OLD);
