@@ -30,15 +30,15 @@ public final class Tags {
 
     /** Moves the tag if it exists. */
     public void create(String name, long snapshotId) {
-        rest.send("PUT", route.to(name), Map.of("snapshot-id", snapshotId), Resend.NEVER);
+        rest.send("PUT", route.to(name), Map.of("snapshot-id", snapshotId), Resend.WITH_KEY);
     }
 
     /** It is {@code ALREADY_EXISTS} if the tag keeps another snapshot. */
     public void createIfAbsent(String name, long snapshotId) {
-        rest.send("PUT", route.to(name), Map.of("snapshot-id", snapshotId, "keep-existing", true), Resend.NEVER);
+        rest.send("PUT", route.to(name), Map.of("snapshot-id", snapshotId, "keep-existing", true), Resend.WITH_KEY);
     }
 
     public void drop(String name) {
-        rest.send("DELETE", route.to(name), null, Resend.NEVER);
+        rest.send("DELETE", route.to(name), null, Resend.WITH_KEY);
     }
 }

@@ -22,12 +22,12 @@ public final class Tallyhouse implements AutoCloseable {
     private final List<URI> urls;
     private final Nodes nodes;
 
-    private Tallyhouse(List<URI> urls, Timeouts timeouts, SSLContext trust, InstantSource clock) {
+    private Tallyhouse(List<URI> urls, Supplier<Nodes> nodes) {
         if (urls.isEmpty()) {
             throw Failure.INVALID.because("the client needs the URL of at least one node");
         }
         this.urls = urls.stream().map(Tallyhouse::base).distinct().toList();
-        this.nodes = new Nodes(timeouts, trust, clock);
+        this.nodes = nodes.get();
     }
 
     /** Catalog calls go to these nodes and no others, so give them all. Nothing is sent yet. */
@@ -46,7 +46,12 @@ public final class Tallyhouse implements AutoCloseable {
 
     /** @param clock dates the store's requests, which are refused if it is over 15 minutes wrong */
     public static Tallyhouse connect(List<URI> urls, Timeouts timeouts, SSLContext trust, InstantSource clock) {
-        return new Tallyhouse(urls, timeouts, trust, clock);
+        return new Tallyhouse(urls, () -> new Nodes(timeouts, trust, clock));
+    }
+
+    /** For a node, as a client of its own port; see {@link Nodes#withinNode}. */
+    public static Tallyhouse withinNode(URI url, SSLContext trust, InstantSource clock) {
+        return new Tallyhouse(List.of(url), () -> Nodes.withinNode(Timeouts.DEFAULT, trust, clock));
     }
 
     public Admin admin(String adminToken) {

@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RestJson;
-import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.gateway.Gateway;
 import io.tallyhouse.gateway.http.Json;
@@ -30,7 +29,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
@@ -50,7 +48,7 @@ final class NodeQueries implements AutoCloseable {
         this.gate = gate;
         this.config = config;
         this.security = security;
-        this.self = Tallyhouse.connect(List.of(config.self().url()), Timeouts.DEFAULT, trust(security.tls()), clock);
+        this.self = Tallyhouse.withinNode(config.self().url(), trust(security.tls()), clock);
         Optional<InetSocketAddress> address = config.flightListenAddress();
         this.flight = address.isPresent()
                 ? Optional.of(new FlightPort(

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The silence allowed doubles, so a call that finds no node well can spend seconds on one that has lost its power.
  * Meanwhile it revisits the nodes that have turned it away, since one of those is likelier to serve first.
+ *
+ * <p>Load must not feed on itself. So a call needs one of the client's {@link Places}, its silence counts only from then,
+ * and any copy but one that leaves a silent node for a well one comes out of the {@link CopyBudget}.
  */
 final class Attempts {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -42,7 +45,10 @@ final class Attempts {
             @Nullable HttpResponse<byte[]> reply,
             @Nullable Throwable error) {}
 
+    private record Open(URI node, Thread thread) {}
+
     private final Nodes nodes;
+    private final Places.Claim place;
     private final HttpClient http;
     private final List<URI> urls;
     private final Exchange exchange;
@@ -51,7 +57,7 @@ final class Attempts {
     private final long briefNanos;
     private final long firstSilenceNanos;
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-    private final Map<Integer, Thread> open = new HashMap<>();
+    private final Map<Integer, Open> open = new HashMap<>();
     /** Those that have refused an attempt or failed, and have had none since, in that order. */
     private final SequencedSet<URI> turnedAwayBy = new LinkedHashSet<>();
 
@@ -62,10 +68,10 @@ final class Attempts {
     private URI node;
     private long silenceNanos;
     private long backoffNanos = FIRST_BACKOFF_NANOS;
-    private long sentNanos;
+    private long earlyJoinNanos;
     private long nextSendNanos;
     private long nextRevisitNanos;
-    private long successesAtSend;
+    private long successesAtLastLook;
     private boolean mayJoinEarly;
     private boolean anEndedOneMayHaveApplied;
     private String trouble = "";
@@ -82,19 +88,26 @@ final class Attempts {
         this.firstSilenceNanos = allowed.failover().toNanos();
         this.silenceNanos = firstSilenceNanos;
         this.briefNanos = timeouts.failover().toNanos();
-        this.node = nodes.first(urls, exchange.preferred());
+        this.node = urls.getFirst();
+        this.place = nodes.places().forCall(exchange.isQuick());
         this.mayJoinEarly = exchange.brief() && urls.size() > 1;
     }
 
     HttpResponse<byte[]> run() {
         try {
+            awaitPlace();
+            node = nodes.first(urls, exchange.preferred());
             send();
             while (true) {
                 long waitNanos = Longs.min(nextSendNanos, revisitDueNanos(), totalNanos) - elapsedNanos();
                 Answer answer = answers.poll(Math.min(waitNanos, patienceNanos()), TimeUnit.NANOSECONDS);
                 HttpResponse<byte[]> success = answer == null ? null : judge(answer);
                 if (success != null) {
+                    letLosersFinish();
                     return success;
+                }
+                if (open.isEmpty()) {
+                    place.release();
                 }
                 sendIfDue();
             }
@@ -102,28 +115,61 @@ final class Attempts {
             Thread.currentThread().interrupt();
             throw giveUp("interrupted");
         } finally {
-            open.values().forEach(Thread::interrupt);
+            open.values().forEach(attempt -> attempt.thread().interrupt());
+            place.release();
+        }
+    }
+
+    /** The last quarter of the time is kept for the answer. Calls sent with none left would all be wasted. */
+    private void awaitPlace() throws InterruptedException {
+        if (!place.take(totalNanos - totalNanos / 4 - elapsedNanos())) {
+            throw giveUp(trouble.isEmpty() ? "this client has more calls waiting than the cluster answers" : trouble);
+        }
+    }
+
+    /** An interrupt would cost each its connection. A change without a key must not go on behind its caller's back. */
+    private void letLosersFinish() {
+        if (exchange.isQuick() && exchange.resend() != Resend.REPEATABLE) {
+            open.values().forEach(attempt -> nodes.interruptLater(attempt.thread()));
+            open.clear();
         }
     }
 
     private long patienceNanos() {
-        return mayJoinEarly && unsettled == null && open.containsKey(latest)
-                ? Math.min(nodes.pulse(node).patienceNanos(System.nanoTime()), sentNanos + briefNanos - elapsedNanos())
-                : Long.MAX_VALUE;
+        if (!mayJoinEarly || unsettled != null || !open.containsKey(latest)) {
+            return Long.MAX_VALUE;
+        }
+        return Math.min(nodes.pulse(node).patienceNanos(System.nanoTime()), earlyJoinNanos - elapsedNanos());
     }
 
     private void joinEarly() {
-        mayJoinEarly = false;
-        if (nodes.pulse(node).patienceNanos(System.nanoTime()) <= 0) {
+        boolean isSilent = nodes.pulse(node).patienceNanos(System.nanoTime()) <= 0;
+        if (isSilent) {
             nodes.fellSilent(node);
+        } else {
+            place.makeWay();
         }
         URI next = nodes.after(urls, node);
         // If all are silent, the pause is most likely this program's own.
-        if (!next.equals(node) && nodes.anyIsWell(urls)) {
+        if (next.equals(node) || !nodes.anyIsWell(urls)) {
+            mayJoinEarly = false;
+        } else if (mayCopyTo(next)) {
+            mayJoinEarly = false;
             trouble = node + " does not answer";
             node = next;
             send();
+        } else {
+            // It still leaves early if its node falls silent.
+            mayJoinEarly = !isSilent;
+            earlyJoinNanos = elapsedNanos() + briefNanos;
         }
+    }
+
+    private boolean mayCopyTo(URI next) {
+        if (open.values().stream().anyMatch(attempt -> attempt.node().equals(next))) {
+            return nodes.mayAskTwice() && nodes.copies().trySpend();
+        }
+        return (!nodes.isWell(node) && nodes.isWell(next)) || nodes.copies().trySpend();
     }
 
     private long revisitDueNanos() {
@@ -143,7 +189,7 @@ final class Attempts {
         }
     }
 
-    private void sendIfDue() {
+    private void sendIfDue() throws InterruptedException {
         if (elapsedNanos() < Math.min(nextSendNanos, totalNanos)) {
             if (patienceNanos() <= 0) {
                 joinEarly();
@@ -153,25 +199,47 @@ final class Attempts {
             return;
         }
         if (open.containsKey(latest)) {
-            // A node that serves other calls is only waiting for this one's leader.
-            if (nodes.pulse(node).successes() == successesAtSend) {
-                nodes.suspect(node);
-            }
-            trouble = node + " does not answer";
-            mayJoinEarly = false;
-            silenceNanos *= 2;
+            joinSlowAttempt();
+        } else {
+            giveUpIfLate();
+            awaitPlace();
+            node = nodes.after(urls, node);
+            send();
         }
+    }
+
+    private void joinSlowAttempt() {
+        // A node that serves other calls is only busy, or waiting for this one's leader.
+        long successes = nodes.pulse(node).successes();
+        if (successes == successesAtLastLook) {
+            nodes.suspect(node);
+        }
+        trouble = node + " does not answer";
+        mayJoinEarly = false;
+        giveUpIfLate();
+        place.makeWay();
+        URI next = nodes.after(urls, node);
+        if (mayCopyTo(next)) {
+            silenceNanos *= 2;
+            node = next;
+            send();
+        } else {
+            successesAtLastLook = successes;
+            nextSendNanos = elapsedNanos() + briefNanos;
+        }
+    }
+
+    private void giveUpIfLate() {
         if (elapsedNanos() >= totalNanos) {
             throw giveUp(trouble);
         }
-        node = nodes.after(urls, node);
-        send();
     }
 
     private void send() {
-        successesAtSend = nodes.pulse(node).successes();
+        successesAtLastLook = nodes.pulse(node).successes();
         latest = begin(node);
-        sentNanos = elapsedNanos();
+        long sentNanos = elapsedNanos();
+        earlyJoinNanos = sentNanos + briefNanos;
         nextSendNanos = exchange.resend() == Resend.NEVER ? totalNanos : sentNanos + silenceNanos;
         nextRevisitNanos = Math.max(nextRevisitNanos, sentNanos + firstSilenceNanos);
     }
@@ -186,7 +254,7 @@ final class Attempts {
         if (exchange.brief()) {
             pulse.asked(System.nanoTime());
         }
-        open.put(number, Thread.startVirtualThread(() -> {
+        Thread thread = Thread.startVirtualThread(() -> {
             Answer answer;
             try {
                 HttpResponse<byte[]> reply = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
@@ -201,7 +269,8 @@ final class Attempts {
                 }
             }
             answers.add(answer);
-        }));
+        });
+        open.put(number, new Open(target, thread));
         return number;
     }
 
@@ -213,10 +282,11 @@ final class Attempts {
             judgeError(answer.node(), Objects.requireNonNull(answer.error()));
         } else if (reply.statusCode() < 300) {
             nodes.heard(answer.node(), reply);
+            nodes.copies().earn();
             return reply;
         } else {
             if (Nodes.asksToBeAvoided(reply)) {
-                nodes.suspect(answer.node());
+                nodes.markAway(answer.node());
             }
             judgeRefusal(exchange.refusal().apply(reply));
         }
@@ -253,6 +323,9 @@ final class Attempts {
         }
         boolean neverSent = Throwables.getCausalChain(error).stream()
                 .anyMatch(cause -> cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException);
+        if (neverSent) {
+            nodes.markAway(failed);
+        }
         anEndedOneMayHaveApplied |= !neverSent;
         trouble = neverSent ? "cannot connect to " + failed : failed + " failed: " + Throwables.getRootCause(error);
     }

@@ -29,6 +29,11 @@ public record Exchange(
     /** The most that a brief call sends. Sending it twice costs little. */
     public static final int BRIEF_BYTES = 64 << 10;
 
+    /** Whether its answer should come at once. */
+    boolean isQuick() {
+        return brief || work.compareTo(timeToMove(BRIEF_BYTES)) <= 0;
+    }
+
     public static Duration timeToMove(long bytes) {
         return Duration.ofMillis(bytes / SLOWEST_BYTES_PER_MS);
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.client.http;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.Avoidance;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
@@ -28,10 +30,16 @@ public final class Nodes implements AutoCloseable {
     private final Timeouts timeouts;
     private final InstantSource clock;
     private final Map<URI, Long> suspectsByProbeNanos = new ConcurrentHashMap<>();
+    /** The suspects that were shown to be down or unwell. The others may only have lost a connection, or paused. */
+    private final Set<URI> away = ConcurrentHashMap.newKeySet();
+
     private final Map<URI, SlowStart> returning = new ConcurrentHashMap<>();
     private final Map<URI, Pulse> pulses = new ConcurrentHashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final UploadRoutes uploadRoutes = new UploadRoutes();
+    private final CopyBudget copies = new CopyBudget();
+    private final Places places;
+    private final boolean isWithinNode;
     private volatile boolean closed;
 
     public Nodes(Timeouts timeouts) {
@@ -39,6 +47,13 @@ public final class Nodes implements AutoCloseable {
     }
 
     public Nodes(Timeouts timeouts, SSLContext trust, InstantSource clock) {
+        this(timeouts, trust, clock, false);
+    }
+
+    private Nodes(Timeouts timeouts, SSLContext trust, InstantSource clock, boolean isWithinNode) {
+        this.isWithinNode = isWithinNode;
+        this.places =
+                isWithinNode ? new Places(Integer.MAX_VALUE, Integer.MAX_VALUE) : new Places(Places.QUICK, Places.SLOW);
         this.clock = clock;
         this.timeouts = timeouts;
         this.http = HttpClient.newBuilder()
@@ -46,6 +61,14 @@ public final class Nodes implements AutoCloseable {
                 .version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(timeouts.failover().multipliedBy(4))
                 .build();
+    }
+
+    /**
+     * For a node's calls on behalf of its sessions and queries, whose numbers bound them. In a queue here, one tenant
+     * would wait behind another, and a query behind the calls that await it.
+     */
+    public static Nodes withinNode(Timeouts timeouts, SSLContext trust, InstantSource clock) {
+        return new Nodes(timeouts, trust, clock, true);
     }
 
     public InstantSource clock() {
@@ -65,7 +88,7 @@ public final class Nodes implements AutoCloseable {
     }
 
     URI first(List<URI> urls, @Nullable URI preferred) {
-        if (preferred != null && urls.contains(preferred) && isWell(preferred) && hasRoom(preferred)) {
+        if (preferred != null && urls.contains(preferred) && isWell(preferred) && !isWarmingUp(preferred)) {
             return preferred;
         }
         return from(urls, Math.floorMod(turn.getAndIncrement(), urls.size()));
@@ -77,6 +100,31 @@ public final class Nodes implements AutoCloseable {
 
     void suspect(URI node) {
         suspectsByProbeNanos.putIfAbsent(node, System.nanoTime());
+    }
+
+    void markAway(URI node) {
+        away.add(node);
+        suspect(node);
+    }
+
+    Places places() {
+        return places;
+    }
+
+    CopyBudget copies() {
+        return copies;
+    }
+
+    /** Whether a URL that has a call may be sent its copy. Behind a load balancer, that can reach another node. */
+    boolean mayAskTwice() {
+        return !isWithinNode;
+    }
+
+    void interruptLater(Thread loser) {
+        Thread.startVirtualThread(() -> {
+            Uninterruptibles.joinUninterruptibly(loser, timeouts.failover().multipliedBy(4));
+            loser.interrupt();
+        });
     }
 
     Pulse pulse(URI node) {
@@ -93,9 +141,13 @@ public final class Nodes implements AutoCloseable {
     /** The node has answered, and is used again unless it asks not to be. */
     void heard(URI node, HttpResponse<?> reply) {
         if (asksToBeAvoided(reply)) {
-            suspect(node);
+            markAway(node);
         } else if (suspectsByProbeNanos.remove(node) != null) {
-            returning.put(node, new SlowStart());
+            if (away.remove(node)) {
+                returning.put(node, new SlowStart(true));
+            } else {
+                returning.putIfAbsent(node, new SlowStart(false));
+            }
         }
     }
 
@@ -130,6 +182,12 @@ public final class Nodes implements AutoCloseable {
         return Objects.requireNonNullElse(full, Objects.requireNonNullElse(silent, urls.get(start)));
     }
 
+    /** Any other node would only pass a leader's calls on to it, so one that was merely suspected gets them all. */
+    private boolean isWarmingUp(URI node) {
+        SlowStart start = returning.get(node);
+        return start != null && start.isCold() && !hasRoom(node);
+    }
+
     private boolean hasRoom(URI node) {
         SlowStart start = returning.get(node);
         if (start != null && start.isOver()) {
@@ -162,11 +220,11 @@ public final class Nodes implements AutoCloseable {
                 if (reply.statusCode() < Failure.UNAVAILABLE.httpStatus()) {
                     heard(node, reply);
                 } else {
-                    suspect(node);
+                    markAway(node);
                 }
                 pulse(node).answered(System.nanoTime(), false);
             } catch (IOException | InterruptedException stillUnwell) {
-                suspect(node);
+                markAway(node);
             }
         });
     }

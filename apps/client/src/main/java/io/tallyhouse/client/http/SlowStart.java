@@ -13,8 +13,18 @@ final class SlowStart {
     private static final int ANSWERS_PER_PLACE = 32;
 
     private final long beganNanos = System.nanoTime();
+    private final boolean isCold;
     private int open;
     private int answered;
+
+    /** @param isCold whether the node is known to have been away */
+    SlowStart(boolean isCold) {
+        this.isCold = isCold;
+    }
+
+    boolean isCold() {
+        return isCold;
+    }
 
     boolean isOver() {
         return System.nanoTime() - beganNanos > LENGTH.toNanos();

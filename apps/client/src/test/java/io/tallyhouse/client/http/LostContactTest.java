@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.HttpHandler;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Query;
+import io.tallyhouse.client.Tags;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -89,6 +90,26 @@ class LostContactTest {
         try (ScriptedNode node = new ScriptedNode(refuse(Failure.UNKNOWN), forAnHour(Failure.UNAVAILABLE));
                 Tallyhouse house = connect(node)) {
             assertUnknown(() -> house.admin("token").removeNode("node1"));
+        }
+    }
+
+    @Test
+    void aChangeToATagIsResentWithItsKey() throws IOException {
+        HttpHandler lost = refuse(Failure.UNKNOWN);
+        try (ScriptedNode node = new ScriptedNode(HEAD, lost, HEAD, lost, HEAD, lost, HEAD);
+                Tallyhouse house = connect(node)) {
+            Tags tags = house.tenant("t", LostContactTest::token)
+                    .table(TableIdentifier.of("n", "t"))
+                    .tags();
+
+            tags.create("a", 1);
+            tags.createIfAbsent("a", 1);
+            tags.drop("a");
+
+            List<String> keys =
+                    node.requests.stream().skip(1).map(ScriptedNode.Seen::key).toList();
+            assertThat(keys).doesNotContainNull();
+            assertThat(keys.stream().map(keys::indexOf)).containsExactly(0, 0, 2, 2, 4, 4);
         }
     }
 

@@ -30,7 +30,7 @@ final class ScriptedNode implements AutoCloseable {
     private final HttpServer server;
 
     ScriptedNode(HttpHandler... script) throws IOException {
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1_024);
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/health", exchange -> (healthy ? OK : HANG).handle(exchange));
         server.createContext(

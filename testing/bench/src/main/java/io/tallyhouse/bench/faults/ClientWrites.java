@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 
 /**
  * Uploads and commits by the Java client with its defaults, so that its choice of nodes and its resends count. Each write
- * begins when it is due, unless its client has {@link ClientLanes#PLACES} unanswered, and is timed from when it was due.
+ * begins when it is due, and is timed from then.
  */
 final class ClientWrites implements AutoCloseable {
     /** @param nanos negative if the client gave up */
@@ -113,17 +113,10 @@ final class ClientWrites implements AutoCloseable {
                 EventFile file = new EventFile(
                         serial, 1000 * System.currentTimeMillis(), workload.columnsOf(table), workload.rowsPerFile());
                 clock.awaitUnlessPast(dueNanos);
-                threads.execute(() -> writeInTurn(table, file, dueNanos));
+                threads.execute(() -> write(table, file, dueNanos));
             }
         } catch (InterruptedException told) {
             Thread.currentThread().interrupt();
-        }
-    }
-
-    private void writeInTurn(int index, EventFile file, long dueNanos) {
-        if (!lanes.run(index, Timeouts.DEFAULT.total(), () -> write(index, file, dueNanos))) {
-            failures.add("a write was never sent, because the cluster or this machine does not keep up with the rate");
-            writes.add(new Write(index, fleet.tables().get(index).shard(), dueNanos, -1, -1));
         }
     }
 

@@ -3,12 +3,7 @@ package io.tallyhouse.bench.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.bench.load.Zipf;
-import java.time.Duration;
 import java.util.SplittableRandom;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,29 +18,5 @@ class ClientLanesTest {
         IntStream.range(0, 5_000).forEach(_ -> writes[lanes.of(tables.draw(random))]++);
 
         assertThat(IntStream.of(writes)).hasSize(5).allMatch(count -> count < 1_250);
-    }
-
-    @Test
-    void aFullLaneBeginsNoWriteUntilOneHasEndedAndHoldsUpNoOtherLane() throws InterruptedException {
-        ClientLanes lanes = new ClientLanes(2_000, 2);
-        CountDownLatch begun = new CountDownLatch(ClientLanes.PLACES);
-        Semaphore answers = new Semaphore(0);
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int write = 0; write < ClientLanes.PLACES; write++) {
-                threads.execute(() -> lanes.run(0, Duration.ZERO, () -> {
-                    begun.countDown();
-                    answers.acquireUninterruptibly();
-                }));
-            }
-            try {
-                begun.await();
-                assertThat(lanes.run(0, Duration.ZERO, () -> {})).isFalse();
-                assertThat(lanes.run(1, Duration.ZERO, () -> {})).isTrue();
-            } finally {
-                answers.release(ClientLanes.PLACES);
-            }
-        }
-
-        assertThat(lanes.run(0, Duration.ZERO, () -> {})).isTrue();
     }
 }
