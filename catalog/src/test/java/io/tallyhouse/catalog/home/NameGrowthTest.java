@@ -65,6 +65,19 @@ class NameGrowthTest {
     }
 
     @Test
+    void noRequestStepsOverTheDroppedNamesAgain() {
+        cluster.groups.setKeyBudget(500);
+        for (int table = 0; table < 1_500; table++) {
+            cluster.create("t" + table);
+            cluster.drop("t" + table);
+            assertThat(cluster.list()).isEmpty();
+            cluster.sweepAfter(Duration.ofMinutes(1));
+        }
+
+        cluster.home.namespaces().drop(cluster.tenant, MemoryHome.NAMESPACE, NO_KEY);
+    }
+
+    @Test
     void listingTablesReadsNeitherViewsNorNestedNamespaces() {
         cluster.create("only");
         List<Long> before = cluster.cost(cluster::list);

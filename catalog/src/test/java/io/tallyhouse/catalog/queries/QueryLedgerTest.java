@@ -21,6 +21,7 @@ import io.tallyhouse.catalog.protocol.queries.Lifetimes;
 import io.tallyhouse.catalog.protocol.queries.Query;
 import io.tallyhouse.catalog.protocol.queries.QueryCommand;
 import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.QueryQuestion;
 import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.catalog.protocol.queries.QueryReply;
 import io.tallyhouse.catalog.protocol.queries.Result;
@@ -474,7 +475,23 @@ class QueryLedgerTest {
         assertThatThrownBy(() -> ledger.find(id)).hasMessageContaining("no such query");
     }
 
-    /** Rows in memory leave no tombstones, so this plants a row among the done work that only a scan from there would meet. */
+    @Test
+    void endedQueriesCostLaterOnesNothing() {
+        groups.setKeyBudget(500);
+        for (int round = 0; round < 1_000; round++) {
+            String pool = round % 2 == 0 ? "" : "big";
+            List.of(1, 1, 1, 2 + round).forEach(tenant -> submitTo(pool, tenant));
+            List<QueryId> taken = takeFrom(pool, 5);
+            assertThat(ledger.countedBacklog().getQueued()).isZero();
+            assertThat(taken).hasSize(4).allSatisfy(id -> finish(ledger.find(id).getQuery()));
+            assertThat(ledger.list(QueryQuestion.Listing.newBuilder().setOnlyOpen(true)))
+                    .isEmpty();
+            tidy();
+            groups.advance(Duration.ofSeconds(10));
+        }
+    }
+
+    /** This plants a row among the done work that only a scan from there would meet. */
     @Test
     void theQueuesAreNotScannedFromTheirStarts() {
         groups.advance(RUN);

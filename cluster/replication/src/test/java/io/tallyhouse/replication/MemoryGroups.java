@@ -19,6 +19,9 @@ import java.util.function.Supplier;
 public final class MemoryGroups implements Groups {
     public static final String NODE = "memory";
 
+    /** A shard's commits wait behind each command. Even the largest step of a large commit stays under this. */
+    private static final long MOST_KEYS_A_COMMAND = 20_000;
+
     private static final class Group {
         private final StateMachine machine;
         private MemoryRows rows = new MemoryRows();
@@ -34,6 +37,7 @@ public final class MemoryGroups implements Groups {
     private final AtomicLong logTimeMs = new AtomicLong();
     private final AtomicLong wallTimeAheadMs;
     private volatile Level level = Level.NEWEST;
+    private volatile long keyBudget = Long.MAX_VALUE;
 
     /** Starts at the real time, so that keys made from the system clock look fresh. */
     public MemoryGroups() {
@@ -52,6 +56,14 @@ public final class MemoryGroups implements Groups {
     /** The level at which commands are proposed from now on. A shard that has seen a higher one keeps it. */
     public void setLevel(Level active) {
         level = active;
+    }
+
+    /**
+     * From now on the test fails if a command or query touches more keys. Tombstones count, but for the first step over
+     * each.
+     */
+    public void setKeyBudget(long keys) {
+        keyBudget = keys;
     }
 
     /** The group has no leader until the result is run. */
@@ -137,7 +149,10 @@ public final class MemoryGroups implements Groups {
         synchronized (target) {
             try {
                 long index = target.entryIsOpen ? target.index : ++target.index;
-                return CompletableFuture.completedFuture(target.machine.apply(command, position(index), target.rows));
+                return withinBudget(
+                        target,
+                        Math.min(keyBudget, MOST_KEYS_A_COMMAND),
+                        () -> target.machine.apply(command, position(index), target.rows));
             } catch (RuntimeException halt) {
                 throw new AssertionError("this command would halt every replica of group " + group, halt);
             }
@@ -152,8 +167,8 @@ public final class MemoryGroups implements Groups {
         }
         synchronized (target) {
             try {
-                return CompletableFuture.completedFuture(
-                        target.machine.query(query, position(target.index), target.rows));
+                return withinBudget(
+                        target, keyBudget, () -> target.machine.query(query, position(target.index), target.rows));
             } catch (RequestException refusal) {
                 return CompletableFuture.failedFuture(refusal);
             } catch (RuntimeException problem) {
@@ -175,6 +190,16 @@ public final class MemoryGroups implements Groups {
     @Override
     public Set<Integer> ledHere() {
         return Set.copyOf(groups.keySet());
+    }
+
+    private static CompletableFuture<ByteString> withinBudget(Group group, long budget, Supplier<ByteString> request) {
+        long before = group.rows.keysTouched();
+        ByteString reply = request.get();
+        long touched = group.rows.keysTouched() - before;
+        if (touched > budget) {
+            throw new AssertionError("a request touched %d keys, and may touch %d".formatted(touched, budget));
+        }
+        return CompletableFuture.completedFuture(reply);
     }
 
     private static MemoryRows copyOf(MemoryRows rows) {

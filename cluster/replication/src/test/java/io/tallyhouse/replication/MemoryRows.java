@@ -1,18 +1,20 @@
 package io.tallyhouse.replication;
 
+import io.tallyhouse.runtime.tombstones.LeapingCursor;
+import io.tallyhouse.runtime.tombstones.Tombstones;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Rows in a sorted map, which count what is done to them. Not thread-safe. */
+/** Rows in a sorted map, which keep their tombstones and count what is done to them. Not thread-safe. */
 public final class MemoryRows implements WritableRows {
     /** A look-up or cursor step reads one key even when it finds nothing. A delete writes one key. */
     public record Cost(long keysRead, long bytesRead, long seeks, long keysWritten, long bytesWritten) {}
 
-    private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    private final MemoryKeys stored = new MemoryKeys();
+    private final NavigableMap<byte[], byte[]> rows = stored.live;
+    private final Tombstones tombstones = new Tombstones(_ -> {});
     private long keysRead;
     private long bytesRead;
     private long seeks;
@@ -29,26 +31,32 @@ public final class MemoryRows implements WritableRows {
 
     @Override
     public Cursor scan(byte[] from, byte[] to) {
-        Cursor cursor = new MapCursor(to.clone());
-        cursor.seek(from);
-        return cursor;
+        seeks++;
+        return new CountingCursor(tombstones.view().scan(stored, from, to));
     }
 
     @Override
     public void put(byte[] key, byte[] value) {
         countWrite(key, value.length);
-        rows.put(key, value);
+        tombstones.beforeWrite(List.of(key), stored);
+        stored.put(key, value);
+        tombstones.afterWrite();
     }
 
     @Override
     public void delete(byte[] key) {
         countWrite(key, 0);
-        rows.remove(key);
+        stored.delete(key);
     }
 
     /** What was read and written since the last {@link #resetCost}. */
     public Cost cost() {
         return new Cost(keysRead, bytesRead, seeks, keysWritten, bytesWritten);
+    }
+
+    /** Keys read, and tombstones stepped over that a scan had stepped over before. Only differences mean anything. */
+    long keysTouched() {
+        return keysRead + stored.skippedAgain();
     }
 
     public void resetCost() {
@@ -76,54 +84,52 @@ public final class MemoryRows implements WritableRows {
         bytesWritten += key.length + valueBytes;
     }
 
-    private final class MapCursor implements Cursor {
-        private final byte[] to;
-        private Map.@Nullable Entry<byte[], byte[]> row;
-        private boolean ended;
+    private final class CountingCursor implements Cursor {
+        private final LeapingCursor cursor;
 
-        MapCursor(byte[] to) {
-            this.to = to;
+        CountingCursor(LeapingCursor cursor) {
+            this.cursor = cursor;
+            countStep();
         }
 
         @Override
         public boolean valid() {
-            return row != null;
+            return cursor.valid();
         }
 
         @Override
         public byte[] key() {
-            return row.getKey().clone();
+            return cursor.key();
         }
 
         @Override
         public byte[] value() {
-            return row.getValue().clone();
+            return cursor.value().clone();
         }
 
         @Override
         public void next() {
-            moveTo(rows.higherEntry(row.getKey()));
+            cursor.next();
+            countStep();
         }
 
         @Override
         public void seek(byte[] key) {
-            if (!ended && (row == null || Arrays.compareUnsigned(key, row.getKey()) > 0)) {
+            if (valid() && Arrays.compareUnsigned(key, key()) > 0) {
                 seeks++;
-                moveTo(rows.ceilingEntry(key));
+                cursor.seek(key);
+                countStep();
             }
         }
 
         @Override
         public void close() {
-            row = null;
-            ended = true;
+            cursor.close();
         }
 
-        private void moveTo(Map.@Nullable Entry<byte[], byte[]> found) {
-            ended = found == null || Arrays.compareUnsigned(found.getKey(), to) >= 0;
-            row = ended ? null : found;
+        private void countStep() {
             keysRead++;
-            bytesRead += ended ? 0 : found.getKey().length + found.getValue().length;
+            bytesRead += valid() ? key().length + cursor.value().length : 0;
         }
     }
 }

@@ -1,10 +1,12 @@
 package io.tallyhouse.store;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.search.Search;
 import io.tallyhouse.runtime.FlushWatch;
+import io.tallyhouse.runtime.tombstones.Tombstones;
 import io.tallyhouse.store.bucket.BucketMover;
 import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.disk.Packs;
@@ -42,6 +44,9 @@ public final class StoreMetrics {
                 FlushWatch.GAUGE,
                 Tags.of("of", "index"),
                 () -> index.flushIsStuck(meters.config().clock().monotonicTime()) ? 1 : 0);
+        FunctionCounter.builder(Tombstones.COUNTER, index, Index::skippedKeys)
+                .tag("of", "index")
+                .register(meters);
         gauge("store.tombstones", Tags.empty(), () -> index.state().getTombstones());
         age("store.tombstones", Tags.empty(), () -> sweeper.oldestTombstone().map(FeedEntry::getAtMs));
         gauge("store.copies.wanted", Tags.empty(), () -> index.state().getWanted());

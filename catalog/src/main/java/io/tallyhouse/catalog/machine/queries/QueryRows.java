@@ -187,8 +187,11 @@ public record QueryRows(Rows rows, LogPosition now) {
     <T> List<T> take(byte[] from, byte[] to, int limit, Parser<T> parser) {
         List<T> found = new ArrayList<>();
         try (Rows.Cursor cursor = rows.scan(from, to)) {
-            for (; cursor.valid() && found.size() < limit; cursor.next()) {
+            while (found.size() < limit && cursor.valid()) {
                 found.add(StoredMessages.parse(parser, cursor.value()));
+                if (found.size() < limit) {
+                    cursor.next();
+                }
             }
         }
         return found;

@@ -105,8 +105,13 @@ public final class Garbage {
     }
 
     public static void judge(TableEdit table, StepBudget budget) {
-        while (table.row.getReleasedSnapshots() > 0 && !budget.isSpent()) {
-            judgeReleased(table, table.take(table.key(RowKind.RELEASED), 1).getFirst(), budget);
+        int most = (int) Math.min(table.row.getReleasedSnapshots(), budget.left());
+        if (most > 0) {
+            for (ScannedRow released : table.take(table.key(RowKind.RELEASED), most)) {
+                if (!budget.isSpent()) {
+                    judgeReleased(table, released, budget);
+                }
+            }
         }
         if (isJudgementDue(table) && !budget.isSpent()) {
             judgeRetired(table, budget);

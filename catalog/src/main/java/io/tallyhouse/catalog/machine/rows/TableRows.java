@@ -149,8 +149,12 @@ public class TableRows implements Gate {
     public List<ScannedRow> take(byte[] from, byte[] to, int limit) {
         List<ScannedRow> taken = new ArrayList<>();
         try (Rows.Cursor cursor = rows.scan(from, to)) {
-            for (; taken.size() < limit && cursor.valid(); cursor.next()) {
+            while (taken.size() < limit && cursor.valid()) {
                 taken.add(new ScannedRow(cursor.key(), cursor.value()));
+                // One step too many could cross any number of tombstones.
+                if (taken.size() < limit) {
+                    cursor.next();
+                }
             }
         }
         return taken;

@@ -2,121 +2,71 @@ package io.tallyhouse.replication.rows;
 
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.runtime.scheduler.Scheduler;
+import io.tallyhouse.runtime.tombstones.LeapingCursor;
 import java.util.Arrays;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 
-/** A cursor whose end is known to RocksDB, which therefore never walks the tombstones beyond it. */
+/** A cursor over both families in turn, which never shows the reserved keys. */
 final class RocksCursor implements Rows.Cursor {
     private static final byte[] RESERVED = {(byte) 0xFF};
     private static final byte[] BULKY = {Rows.BULKY};
-    private static final byte[] NOTHING = {};
 
     private final byte[] end;
-    private final Slice bound;
-    private final ReadOptions options;
-
     private final RocksView view;
-    private RocksIterator iterator;
-
+    private LeapingCursor rows;
     /** The range goes on in the second family. */
     private boolean bulkyAhead;
 
-    private boolean valid;
-    private byte[] key = NOTHING;
-    private byte[] value = NOTHING;
-
-    RocksCursor(byte[] from, byte[] to, ReadOptions base, RocksView view) {
+    RocksCursor(byte[] from, byte[] to, RocksView view) {
         this.end = isReserved(to) ? RESERVED : to.clone();
-        this.bound = new Slice(end);
-        this.options = new ReadOptions(base).setIterateUpperBound(bound);
-        this.iterator = view.iterate(from, options);
-        this.bulkyAhead = Arrays.compareUnsigned(from, BULKY) < 0 && Arrays.compareUnsigned(end, BULKY) > 0;
         this.view = view;
+        this.bulkyAhead = Arrays.compareUnsigned(from, BULKY) < 0 && Arrays.compareUnsigned(end, BULKY) > 0;
+        this.rows = view.scanFamily(from, bulkyAhead ? BULKY : end);
+        enterBulkyIfDue(from);
     }
 
     static boolean isReserved(byte[] key) {
         return key.length > 0 && key[0] == RESERVED[0];
     }
 
-    void start(byte[] from) {
-        iterator.seek(from);
-        load();
-        enterBulkyIfDue(from);
-    }
-
     @Override
     public boolean valid() {
-        return valid;
+        return rows.valid();
     }
 
     @Override
     public byte[] key() {
-        checkValid();
-        return key;
+        return rows.key();
     }
 
     @Override
     public byte[] value() {
-        checkValid();
-        return value;
+        return rows.value();
     }
 
     @Override
     public void next() {
-        checkValid();
         Scheduler.giveWay();
-        iterator.next();
-        load();
+        rows.next();
         enterBulkyIfDue(BULKY);
     }
 
     @Override
     public void seek(byte[] target) {
-        if (valid && Arrays.compareUnsigned(target, key) > 0) {
-            start(target);
-        }
+        rows.seek(target);
+        enterBulkyIfDue(target);
     }
 
     @Override
     public void close() {
-        valid = false;
-        iterator.close();
-        options.close();
-        bound.close();
+        bulkyAhead = false;
+        rows.close();
         view.closed(this);
     }
 
     private void enterBulkyIfDue(byte[] from) {
-        if (!valid && bulkyAhead) {
+        if (!rows.valid() && bulkyAhead) {
             bulkyAhead = false;
-            iterator.close();
-            iterator = view.iterate(BULKY, options);
-            start(from);
-        }
-    }
-
-    /** Copies the row at once, because a write to the batch under the iterator may move it. */
-    private void load() {
-        valid = iterator.isValid();
-        if (valid) {
-            key = iterator.key();
-            value = iterator.value();
-            valid = Arrays.compareUnsigned(key, end) < 0;
-            return;
-        }
-        try {
-            iterator.status();
-        } catch (RocksDBException problem) {
-            throw view.failed(problem);
-        }
-    }
-
-    private void checkValid() {
-        if (!valid) {
-            throw new IllegalStateException("the cursor is past its last row");
+            rows = view.scanFamily(Arrays.compareUnsigned(from, BULKY) > 0 ? from : BULKY, end);
         }
     }
 }

@@ -6,7 +6,9 @@ import io.tallyhouse.replication.RowBuffer;
 import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.runtime.FlushWatch;
 import io.tallyhouse.runtime.RocksWriter;
+import io.tallyhouse.runtime.tombstones.Tombstones;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -47,18 +49,20 @@ final class RocksDatabase implements Database {
     private final RocksWriter writer = new RocksWriter(new WriteOptions().setDisableWAL(true));
     private final FlushWatch flushes = new FlushWatch();
     private final RocksPurge purge;
+    private final Tombstones tombstones;
 
     /** Once a flush has found the disk full, RocksDB only serves reads. All later writes stay in {@link #rows}. */
     private volatile @Nullable RocksDBException lackOfRoom;
 
     private boolean closed;
 
-    RocksDatabase(Path directory, Options options, ColumnFamilyOptions bulky) {
+    RocksDatabase(Path directory, Options options, ColumnFamilyOptions bulky, Tombstones tombstones) {
+        this.tombstones = tombstones;
         families = RocksFamilies.open(directory, options, bulky);
         database = families.database();
         purge = new RocksPurge(families, options.targetFileSizeBase());
         readOptions = new ReadOptions();
-        storedRows = new RocksView(families, readOptions);
+        storedRows = new RocksView(families, readOptions, tombstones::view);
         filteredRows = new FilteredRows(storedRows, storedRows::keys, CACHED_BYTES / 2);
         rows = new RowBuffer(filteredRows, CACHED_BYTES);
     }
@@ -90,9 +94,17 @@ final class RocksDatabase implements Database {
 
     private void write(byte[] reservedKey, byte[] value) {
         try {
-            rows.forEachWaiting(this::addToBatch);
+            List<byte[]> putKeys = new ArrayList<>(rows.waitingRows());
+            rows.forEachWaiting((key, written) -> {
+                addToBatch(key, written);
+                if (written != null) {
+                    putKeys.add(key);
+                }
+            });
             addToBatch(reservedKey, value);
+            tombstones.beforeWrite(putKeys, storedRows.stored());
             writer.write(database, batch);
+            tombstones.afterWrite();
             rows.dropWaiting();
         } catch (RocksDBException problem) {
             if (!RocksErrors.isLackOfRoom(problem)) {
@@ -127,7 +139,7 @@ final class RocksDatabase implements Database {
 
     @Override
     public RowSnapshot snapshot(Runnable onClose) {
-        return new RocksSnapshot(families, rows.overlay(), onClose);
+        return new RocksSnapshot(families, tombstones.view(), rows.overlay(), onClose);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tallyhouse.replication.rows;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.Rows;
+import io.tallyhouse.runtime.tombstones.Tombstones;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.rocksdb.ReadOptions;
@@ -13,9 +14,11 @@ final class RocksSnapshot implements RowSnapshot {
     private final Snapshot snapshot;
     private final ReadOptions options;
     private final UnaryOperator<Rows> unwritten;
+    private final Tombstones.View tombstones;
     private final Runnable onClose;
 
-    RocksSnapshot(RocksFamilies families, UnaryOperator<Rows> unwritten, Runnable onClose) {
+    RocksSnapshot(RocksFamilies families, Tombstones.View tombstones, UnaryOperator<Rows> unwritten, Runnable onClose) {
+        this.tombstones = tombstones;
         this.families = families;
         this.snapshot = families.database().getSnapshot();
         this.options = new ReadOptions().setSnapshot(snapshot);
@@ -25,7 +28,7 @@ final class RocksSnapshot implements RowSnapshot {
 
     @Override
     public ByteString read(Function<Rows, ByteString> query) {
-        RocksView view = new RocksView(families, options);
+        RocksView view = new RocksView(families, options, () -> tombstones);
         return view.run(() -> query.apply(unwritten.apply(view)));
     }
 

@@ -2,6 +2,7 @@ package io.tallyhouse.replication.rows;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.replication.ReplicationSettings;
@@ -9,6 +10,7 @@ import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.runtime.FlushWatch;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.tombstones.Tombstones;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +54,7 @@ public final class RocksTuning implements Databases {
     private final CompactionPace pace = new CompactionPace();
     private final Set<RocksDatabase> databases = ConcurrentHashMap.newKeySet();
     private final Options options;
+    private final Counter skippedKeys;
 
     /** These rows are read about once and soon deleted, so neither compressing nor caching them would pay. */
     private final ColumnFamilyOptions bulky = new ColumnFamilyOptions()
@@ -64,6 +67,7 @@ public final class RocksTuning implements Databases {
 
     public RocksTuning(Settings settings, MeterRegistry metrics) {
         startThreads();
+        skippedKeys = metrics.counter(Tombstones.COUNTER, "of", "rows");
         long writeBufferBytes = settings.get(ReplicationSettings.WRITE_BUFFER_BYTES);
         // Write buffers are charged to the cache, so its size is the whole budget.
         cache = new LRUCache(settings.get(ReplicationSettings.CACHE_BYTES) + writeBufferBytes, -1, false, 0.5);
@@ -120,7 +124,7 @@ public final class RocksTuning implements Databases {
 
     @Override
     public Database create(Path directory) {
-        RocksDatabase database = new RocksDatabase(directory, options, bulky);
+        RocksDatabase database = new RocksDatabase(directory, options, bulky, new Tombstones(skippedKeys::increment));
         databases.add(database);
         return database;
     }

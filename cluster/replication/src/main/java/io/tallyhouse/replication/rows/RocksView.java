@@ -2,6 +2,10 @@ package io.tallyhouse.replication.rows;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.Rows;
+import io.tallyhouse.runtime.tombstones.LeapingCursor;
+import io.tallyhouse.runtime.tombstones.RocksKeys;
+import io.tallyhouse.runtime.tombstones.SortedKeys;
+import io.tallyhouse.runtime.tombstones.Tombstones;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,15 +26,24 @@ final class RocksView implements Rows {
     private final Set<RocksCursor> cursors = new HashSet<>();
     private final RocksFamilies families;
     private final ReadOptions options;
+    private final Supplier<Tombstones.View> tombstones;
+    private final SortedKeys stored;
     private @Nullable RuntimeException failure;
 
-    RocksView(RocksFamilies families, ReadOptions options) {
+    RocksView(RocksFamilies families, ReadOptions options, Supplier<Tombstones.View> tombstones) {
         this.families = families;
         this.options = options;
+        this.tombstones = tombstones;
+        this.stored = new RocksKeys(families.database(), families::of, options, this::failed);
     }
 
-    RocksIterator iterate(byte[] from, ReadOptions bounded) {
-        return families.database().newIterator(families.of(from), bounded);
+    SortedKeys stored() {
+        return stored;
+    }
+
+    /** The range must lie in one family. */
+    LeapingCursor scanFamily(byte[] from, byte[] to) {
+        return tombstones.get().scan(stored, from, to);
     }
 
     @Override
@@ -44,9 +57,8 @@ final class RocksView implements Rows {
 
     @Override
     public Cursor scan(byte[] from, byte[] to) {
-        RocksCursor cursor = new RocksCursor(from, to, options, this);
+        RocksCursor cursor = new RocksCursor(from, to, this);
         cursors.add(cursor);
-        cursor.start(from);
         return cursor;
     }
 
@@ -58,7 +70,7 @@ final class RocksView implements Rows {
                         .setIterateUpperBound(end)
                         .setMaxSkippableInternalKeys(most)
                         .setFillCache(false);
-                RocksIterator iterator = iterate(prefix, bounded)) {
+                RocksIterator iterator = families.database().newIterator(families.of(prefix), bounded)) {
             for (iterator.seek(prefix); iterator.isValid() && keys.size() <= most; iterator.next()) {
                 keys.add(iterator.key());
             }
@@ -69,7 +81,7 @@ final class RocksView implements Rows {
         return keys.size() <= most ? Optional.of(keys) : Optional.empty();
     }
 
-    RuntimeException failed(RocksDBException problem) {
+    private RuntimeException failed(RocksDBException problem) {
         failure = RocksErrors.unchecked(problem);
         return failure;
     }

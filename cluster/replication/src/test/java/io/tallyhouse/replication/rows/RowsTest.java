@@ -14,11 +14,13 @@ import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.tombstones.Tombstones;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,12 +34,13 @@ class RowsTest {
     @TempDir
     Path directory;
 
+    private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
     private RocksTuning tuning;
     private RowStore store;
 
     @BeforeEach
     void open() {
-        tuning = new RocksTuning(Settings.DEFAULTS, new SimpleMeterRegistry());
+        tuning = new RocksTuning(Settings.DEFAULTS, metrics);
         RowStore.create(directory, tuning, Members.getDefaultInstance());
         store = RowStore.open(directory, tuning);
     }
@@ -74,6 +77,26 @@ class RowsTest {
             assertThat(snapshot.read(rows -> ByteString.copyFromUtf8(listing(rows)))
                             .toStringUtf8())
                     .isEqualTo(listing(model));
+        }
+    }
+
+    @Test
+    void commandsAndQueriesStepOverDeletedRowsOnceAndStillFindNewOnes() {
+        apply(rows -> {
+            IntStream.range(0, 200).forEach(key -> rows.delete(new byte[] {(byte) key}));
+            return "";
+        });
+        try (RowSnapshot empty = store.snapshot()) {
+            assertThat(empty.read(rows -> ByteString.copyFromUtf8(listing(rows))))
+                    .isEmpty();
+            assertThat(apply(RowsTest::listing)).isEmpty();
+            apply(rows -> put(rows, 100));
+            store.flush(_ -> {});
+
+            assertThat(empty.read(rows -> ByteString.copyFromUtf8(listing(rows))))
+                    .isEmpty();
+            assertThat(metrics.get(Tombstones.COUNTER).counter().count()).isEqualTo(200);
+            assertThat(apply(RowsTest::listing)).isEqualTo("64=64 ");
         }
     }
 

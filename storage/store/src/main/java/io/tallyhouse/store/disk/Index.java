@@ -92,6 +92,10 @@ public final class Index {
         return database.flushIsStuck(nowNanos);
     }
 
+    public long skippedKeys() {
+        return database.skippedKeys();
+    }
+
     public long cursorInto(String peer) {
         return state.getCursorsOrDefault(peer, 0);
     }

@@ -4,6 +4,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.runtime.FlushWatch;
 import io.tallyhouse.runtime.RocksWriter;
+import io.tallyhouse.runtime.tombstones.LeapingCursor;
+import io.tallyhouse.runtime.tombstones.RocksKeys;
+import io.tallyhouse.runtime.tombstones.Tombstones;
 import io.tallyhouse.store.format.Redo;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +36,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -71,6 +76,8 @@ public final class IndexDatabase implements Closeable {
     private final StampedLock closing = new StampedLock();
     private final FlushWatch flushes = new FlushWatch();
     private final RowPresence presence = new RowPresence(LEAST_FILTERED_ROWS);
+    private final LongAdder skippedKeys = new LongAdder();
+    private final Tombstones tombstones = new Tombstones(skippedKeys::add);
     private final Path directory;
     private RocksDB rocks;
     private boolean closed;
@@ -160,20 +167,40 @@ public final class IndexDatabase implements Closeable {
     /** Up to {@code limit} entries from {@code from} and below {@code to}, as they were at one moment. */
     public List<Edit> scan(byte[] from, byte[] to, int limit) {
         return access(() -> {
-            List<Edit> found = new ArrayList<>();
-            try (Slice bound = new Slice(to);
-                    ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
-                    RocksIterator entries = rocks.newIterator(bounded)) {
-                for (entries.seek(from); entries.isValid(); entries.next()) {
-                    found.add(new Edit(entries.key(), entries.value()));
-                    if (found.size() == limit) {
-                        break;
+            while (true) {
+                Tombstones.View view = tombstones.view();
+                Snapshot moment = rocks.getSnapshot();
+                try (ReadOptions atMoment = new ReadOptions().setSnapshot(moment)) {
+                    if (view.isCurrent()) {
+                        return take(view.scan(keys(atMoment), from, to), limit);
                     }
+                } finally {
+                    rocks.releaseSnapshot(moment);
                 }
-                entries.status();
             }
-            return found;
         });
+    }
+
+    /** The tombstones that scans have stepped over. */
+    long skippedKeys() {
+        return skippedKeys.sum();
+    }
+
+    private static List<Edit> take(LeapingCursor entries, int limit) {
+        List<Edit> found = new ArrayList<>();
+        try (entries) {
+            for (; entries.valid(); entries.next()) {
+                found.add(new Edit(entries.key(), entries.value()));
+                if (found.size() == limit) {
+                    break;
+                }
+            }
+        }
+        return found;
+    }
+
+    private RocksKeys keys(ReadOptions reading) {
+        return new RocksKeys(rocks, _ -> rocks.getDefaultColumnFamily(), reading, IndexDatabase::failure);
     }
 
     /** Call now and then, on one thread. It may read the key of every row. */
@@ -210,7 +237,9 @@ public final class IndexDatabase implements Closeable {
     /** Applies and syncs all of the edits or none. RocksDB inserts them fastest in order. */
     public void write(Iterator<Edit> edits) {
         change(() -> {
-            try (WriteBatch batch = new WriteBatch()) {
+            List<byte[]> putKeys = new ArrayList<>();
+            try (WriteBatch batch = new WriteBatch();
+                    ReadOptions latest = new ReadOptions()) {
                 while (edits.hasNext()) {
                     Edit edit = edits.next();
                     if (edit.value == null) {
@@ -218,9 +247,12 @@ public final class IndexDatabase implements Closeable {
                     } else {
                         presence.put(edit.key);
                         batch.put(edit.key, edit.value);
+                        putKeys.add(edit.key);
                     }
                 }
+                tombstones.beforeWrite(putKeys, keys(latest));
                 synced.write(rocks, batch);
+                tombstones.afterWrite();
             }
             return edits;
         });

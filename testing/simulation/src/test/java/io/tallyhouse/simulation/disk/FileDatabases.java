@@ -96,12 +96,13 @@ public record FileDatabases(Chance chance) implements Databases {
 
         @Override
         public RowSnapshot snapshot(Runnable onClose) {
-            long version = storedVersion;
+            Rows stored = rows.snapshot(storedVersion);
             UnaryOperator<Rows> unstored = buffer.overlay();
             return new RowSnapshot() {
                 @Override
                 public ByteString read(Function<Rows, ByteString> query) {
-                    return query.apply(unstored.apply(at(version)));
+                    requireOpen();
+                    return query.apply(unstored.apply(stored));
                 }
 
                 @Override
