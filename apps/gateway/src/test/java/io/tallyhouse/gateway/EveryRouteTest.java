@@ -1,5 +1,7 @@
 package io.tallyhouse.gateway;
 
+import io.tallyhouse.iceberg.render.OtherRenderers;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,7 +53,7 @@ class EveryRouteTest {
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),
                     new IcebergRoutes(
                             backend,
-                            new IcebergService(backend.catalog(), store, Settings.DEFAULTS, System::nanoTime))));
+                            new IcebergService(backend.catalog(), store, new Scheduler(), OtherRenderers.NONE, Settings.DEFAULTS, System::nanoTime))));
     private final TestTenant victim = gateway.tenant("victim");
     private final TestTenant intruder = gateway.tenant("intruder");
     private final TestTable table = victim.table("t");

@@ -1,5 +1,7 @@
 package io.tallyhouse.gateway;
 
+import io.tallyhouse.iceberg.render.OtherRenderers;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.runtime.Settings;
@@ -18,7 +20,7 @@ class InputLimitsTest {
     private final TestGateway gateway = new TestGateway(
             Map.of("limit.ddl", "100000"),
             (backend, store) -> List.of(new IcebergRoutes(
-                    backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS, System::nanoTime))));
+                    backend, new IcebergService(backend.catalog(), store, new Scheduler(), OtherRenderers.NONE, Settings.DEFAULTS, System::nanoTime))));
     private final ApiCaller caller = gateway.tenant("acme").caller;
 
     @AfterEach

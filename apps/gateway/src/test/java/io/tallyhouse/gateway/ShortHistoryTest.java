@@ -1,5 +1,7 @@
 package io.tallyhouse.gateway;
 
+import io.tallyhouse.iceberg.render.OtherRenderers;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
@@ -35,7 +37,7 @@ class ShortHistoryTest {
     private final TestGateway gateway = new TestGateway(
             Map.of(),
             (backend, store) -> List.of(new IcebergRoutes(
-                    backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS, System::nanoTime))));
+                    backend, new IcebergService(backend.catalog(), store, new Scheduler(), OtherRenderers.NONE, Settings.DEFAULTS, System::nanoTime))));
     private final TestTenant acme = gateway.tenant("acme");
     private final TestTable brief = acme.table(
             "brief",

@@ -1,5 +1,6 @@
 package io.tallyhouse.server;
 
+import io.tallyhouse.gateway.iceberg.ChosenRenderer;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -253,7 +254,7 @@ public final class Node implements AutoCloseable {
         Gateway.Security security = secrets.forPorts(signing, home.tenants(), clock.checked());
         AccessNews.shareOver(transport, cluster, security.permits());
         SignedCredentials credentials = new SignedCredentials(signing);
-        IcebergService iceberg = new IcebergService(catalog, objects, settings, System::nanoTime);
+        IcebergService iceberg = iceberg(catalog, objects, transport, cluster);
         S3Server s3 = new S3Server(
                 objects,
                 VisitRelay.over(transport, iceberg.renderedObjects(), scheduler),
@@ -384,6 +385,16 @@ public final class Node implements AutoCloseable {
         offers.deliverTo(queries::offer);
         Gauge.builder("tallyhouse.queries.queued", queries::queued).register(metrics);
         return queries;
+    }
+
+    private IcebergService iceberg(Catalog catalog, ObjectStore objects, Transport transport, ClusterService cluster) {
+        ChosenRenderer renderer = new ChosenRenderer(
+                transport,
+                () -> cluster.confirmedNodes().stream()
+                        .filter(node -> node.isActive() && !cluster.slowNodes().contains(node.id()))
+                        .map(ClusterNode::id)
+                        .toList());
+        return new IcebergService(catalog, objects, scheduler, renderer, settings, System::nanoTime);
     }
 
     private StorageAccess storageAccess(SignedCredentials credentials, ClusterService cluster, Transport transport) {

@@ -25,6 +25,12 @@ public final class LargeWork {
             return isTaken;
         }
 
+        /** Takes it only if that needs no wait. */
+        public boolean tryTake() {
+            isTaken = isTaken || places.tryTake(tenant);
+            return isTaken;
+        }
+
         /** Waits for it, unless it is already taken. */
         public void take() {
             if (!isTaken) {

@@ -73,11 +73,10 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
             return Optional.empty();
         }
         if (path.startsWith(RenderedObjects.DIRECTORY)) {
-            return rendered.on(call.grant().visitNode())
-                    .resolve(
-                            call.grant().table(),
-                            path,
-                            Objects.requireNonNullElse(call.exchange().header(HttpHeaderNames.USER_AGENT), ""));
+            String userAgent = Objects.requireNonNullElse(call.exchange().header(HttpHeaderNames.USER_AGENT), "");
+            return call.exchange()
+                    .whileClientStays()
+                    .call(() -> rendered.on(call.grant().visitNode()).resolve(call.grant().table(), path, userAgent));
         }
         return withContent
                 ? store.findToRead(call.key())

@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg;
 
+import io.tallyhouse.iceberg.render.OtherRenderers;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.iceberg.commit.ImportMemory;
 import io.tallyhouse.iceberg.commit.RecentUploads;
 import io.tallyhouse.iceberg.commit.RetryTurns;
@@ -32,7 +34,7 @@ public final class IcebergService {
     private final ScanPlanner planner;
     private final RenderedObjects renderedObjects;
 
-    public IcebergService(Catalog catalog, ObjectStore store, Settings settings, LongSupplier nanos) {
+    public IcebergService(Catalog catalog, ObjectStore store, Scheduler scheduler, OtherRenderers others, Settings settings, LongSupplier nanos) {
         // Lists, plans and definitions get an eighth of the memory each. History gets what holds and uploads leave of
         // the rest.
         long cacheBytes = settings.get(IcebergSettings.CACHE_BYTES) / 8;
@@ -43,7 +45,7 @@ public final class IcebergService {
                 catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS), cacheBytes);
         TableListings listings = new TableListings(parts, histories, new Mappings(catalog.tables(), cacheBytes / 4));
         Renderings renderings = new Renderings(catalog, store);
-        ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, nanos, cacheBytes);
+        ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, scheduler, others, nanos, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
         Duration hold = catalog.pins().holdDuration();
         RecentUploads uploads = new RecentUploads(hold.dividedBy(UPLOAD_LIVES_PER_HOLD), nanos, cacheBytes / 2);

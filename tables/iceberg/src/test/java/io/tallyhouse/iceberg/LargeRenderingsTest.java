@@ -1,5 +1,13 @@
 package io.tallyhouse.iceberg;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Set;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.runtime.Patience;
+import io.tallyhouse.iceberg.render.OtherRenderers;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -49,6 +57,9 @@ class LargeRenderingsTest {
     private final AtomicInteger stalled = new AtomicInteger();
     private final List<Thread> requests = new ArrayList<>();
 
+    /** A rendering has a thread of its own. */
+    private volatile Thread lastReader = Thread.currentThread();
+
     @AfterEach
     void finishRequests() {
         released.countDown();
@@ -75,6 +86,53 @@ class LargeRenderingsTest {
 
         assertThat(stalled).hasValue(2);
         render(node, other);
+    }
+
+    @Test
+    void aRenderingOutlastsTheClientsThatLeaveButOneThatHasNotBegunGoesWithThem() {
+        TableRef table = withFiles(1, MANY_FILES);
+        lake.append(table, 0);
+        lake.append(table, 1);
+        Multiset<String> calls = ConcurrentHashMultiset.create();
+        IcebergService node = node((method, _) -> {
+            if (calls.add(method, 1) == 0 && method.equals("changes")) {
+                stall();
+            }
+        });
+        Patience leavesOnceStalled = new Patience(() -> stalled.get() == 0, () -> true);
+
+        for (long snapshotId : List.of(1L, 1L, 2L)) {
+            assertThatThrownBy(() -> leavesOnceStalled.call(
+                            () -> node.renderedObjects().resolve(table.id(), PromisedNames.list(snapshotId, 0), "")))
+                    .hasMessageContaining("still being rendered");
+        }
+        released.countDown();
+
+        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(3, 0), "")).isPresent();
+        render(node, table);
+        assertThat(calls.count("recordRendering")).isEqualTo(2);
+        assertThat(calls.count("changes")).as("four pages and a tail").isEqualTo(5);
+    }
+
+    @Test
+    void aNodeLeavesALargeRenderingToTheChosenOneUnlessThatFails() {
+        List<TableRef> tables = List.of(withFiles(1, MANY_FILES), withFiles(1, 10), withFiles(1, MANY_FILES));
+        List<TableId> passedOn = new CopyOnWriteArrayList<>();
+        Set<Object> renderedHere = ConcurrentHashMap.newKeySet();
+        IcebergService node = node(
+                (table, path) -> passedOn.add(table)
+                        && passedOn.size() == 1
+                        && lake.node.renderedObjects().resolve(table, path, "").isPresent(),
+                (method, arguments) -> {
+                    if (method.equals("recordRendering")) {
+                        renderedHere.add(arguments[0]);
+                    }
+                });
+
+        tables.forEach(table -> render(node, table));
+
+        assertThat(passedOn).containsExactly(tables.get(0).id(), tables.get(2).id());
+        assertThat(renderedHere).containsExactlyInAnyOrder(tables.get(1).id(), tables.get(2).id());
     }
 
     @Test
@@ -202,9 +260,10 @@ class LargeRenderingsTest {
     /** Until it has stalled, or waits for a place. */
     private void startUntilItWaits(Runnable request) {
         int before = stalled.get();
+ lastReader = Thread.currentThread();
         Thread thread = Thread.ofPlatform().start(request);
         requests.add(thread);
-        while (stalled.get() == before && !waitsForPlace(thread)) {
+        while (stalled.get() == before && !waitsForPlace(lastReader)) {
             assertThat(thread.isAlive()).isTrue();
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
         }
@@ -217,17 +276,21 @@ class LargeRenderingsTest {
     }
 
     private IcebergService node(BiConsumer<String, Object[]> beforeCall) {
+ return node(OtherRenderers.NONE, beforeCall);
+ }
+
+ private IcebergService node(OtherRenderers others, BiConsumer<String, Object[]> beforeCall) {
         Catalog real = lake.catalog;
         return lake.newNode(
                 new Catalog(
                         real,
                         real.shards(),
-                        watched(Tables.class, real.tables(), beforeCall),
+                        watched(Tables.class, real.tables(), beforeCall.andThen((_, _) -> lastReader = Thread.currentThread())),
                         watched(Commits.class, real.commits(), beforeCall),
                         real.pins(),
                         real.upkeep(),
                         real.inventory()),
-                watched(ObjectStore.class, lake.store, beforeCall),
+                watched(ObjectStore.class, lake.store, beforeCall), others,
                 Settings.DEFAULTS);
     }
 

@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg;
 
+import io.tallyhouse.iceberg.render.OtherRenderers;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import com.google.common.collect.ImmutableList;
 import io.tallyhouse.catalog.table.MemoryCatalog;
 import io.tallyhouse.model.catalog.Catalog;
@@ -61,9 +63,10 @@ final class MemoryLake {
     }
 
     IcebergService newNode(Catalog seenCatalog, ObjectStore seenStore, Settings settings) {
-        return new IcebergService(
-                seenCatalog,
-                seenStore,
+ return newNode(seenCatalog, seenStore, OtherRenderers.NONE, settings);
+ }
+
+ IcebergService newNode(Catalog seenCatalog, ObjectStore seenStore, OtherRenderers others, Settings settings) { return new IcebergService( seenCatalog, seenStore, new Scheduler(), others,
                 settings,
                 () -> TimeUnit.MILLISECONDS.toNanos(memory.groups().clock().millis()));
     }

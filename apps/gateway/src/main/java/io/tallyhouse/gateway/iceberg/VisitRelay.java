@@ -1,5 +1,8 @@
 package io.tallyhouse.gateway.iceberg;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import io.tallyhouse.runtime.LongWait;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.protocol.StoredMessages;
 import io.tallyhouse.iceberg.IcebergRefusals;
@@ -29,12 +32,14 @@ import java.util.concurrent.CompletableFuture;
  * without it. See journal/design/engine-visits.md.
  */
 public final class VisitRelay implements RenderedObjects {
-    /** A large rendering must not be begun twice. A call to a node that has gone silent ends by itself. */
-    private static final Duration PATIENCE = Duration.ofMinutes(10);
+    private record Read(String node, TableId table, String path, String userAgent) {}
 
     private final RenderedObjects local;
     private final Transport transport;
     private final Scheduler scheduler;
+
+    /** The other node cannot tell that a client has left, so its next try joins the call that is still open. */
+    private final Map<Read, CompletableFuture<ByteString>> open = new ConcurrentHashMap<>();
 
     private VisitRelay(RenderedObjects local, Transport transport, Scheduler scheduler) {
         this.local = local;
@@ -60,11 +65,32 @@ public final class VisitRelay implements RenderedObjects {
 
     @Override
     public RenderedObjects on(String visitNode) {
-        boolean isElsewhere = !visitNode.isEmpty()
-                && !visitNode.equals(transport.self())
+        return reaches(transport, visitNode) ? new Remote(visitNode) : local;
+    }
+
+    static boolean reaches(Transport transport, String otherNode) {
+        return !otherNode.isEmpty()
+                && !otherNode.equals(transport.self())
                 && transport.has(Change.ENGINE_VISITS)
-                && transport.isConnected(visitNode);
-        return isElsewhere ? new Remote(visitNode) : local;
+                && transport.isConnected(otherNode);
+    }
+
+    /** A large rendering must not be begun twice, so it waits long. A call to a node that has gone silent ends by itself. */
+    static CompletableFuture<ByteString> ask(
+            Transport transport, String node, TableId table, String path, String userAgent) {
+        RenderedRead read = RenderedRead.newBuilder()
+                .setTableUuid(table.toString())
+                .setPath(path)
+                .setUserAgent(userAgent)
+                .build();
+        return transport.call(node, Service.ENGINE_VISITS, read.toByteString(), LongWait.LONGEST);
+    }
+
+    static Optional<FoundObject> await(CompletableFuture<ByteString> asked) {
+        ByteString reply = LongWait.on(asked, "another node is still rendering the table's manifest list");
+        return Optional.of(StoredMessages.parse(RenderedFile.parser(), reply))
+                .filter(file -> !file.getKey().isEmpty())
+                .map(VisitRelay::decode);
     }
 
     /** The caller's job has had its turn, and bounds how many of these there are. */
@@ -109,19 +135,15 @@ public final class VisitRelay implements RenderedObjects {
             if (!ManifestLists.mayBeDerived(path)) {
                 return local.resolve(table, path, userAgent);
             }
-            RenderedRead read = RenderedRead.newBuilder()
-                    .setTableUuid(table.toString())
-                    .setPath(path)
-                    .setUserAgent(userAgent)
-                    .build();
+            Read read = new Read(node, table, path, userAgent);
+            CompletableFuture<ByteString> asked =
+                    open.computeIfAbsent(read, _ -> ask(transport, node, table, path, userAgent));
+            // Whoever waits must find it gone, or a second read could be given the first one's answer.
+            CompletableFuture<ByteString> ended = asked.whenComplete((_, _) -> open.remove(read, asked));
             try {
-                ByteString reply =
-                        Futures.await(transport.call(node, Service.ENGINE_VISITS, read.toByteString(), PATIENCE));
-                return Optional.of(StoredMessages.parse(RenderedFile.parser(), reply))
-                        .filter(file -> !file.getKey().isEmpty())
-                        .map(VisitRelay::decode);
+                return await(ended);
             } catch (RequestException failure) {
-                if (IcebergRefusals.isFinal(failure)) {
+                if (IcebergRefusals.isFinal(failure) || !ended.isDone()) {
                     throw failure;
                 }
                 return local.resolve(table, path, userAgent);

@@ -1,5 +1,12 @@
 package io.tallyhouse.gateway.iceberg;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
+import io.tallyhouse.runtime.Patience;
+import io.tallyhouse.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +35,8 @@ class VisitRelayTest {
     @AutoClose
     private final InProcessNetwork network = new InProcessNetwork();
 
-    private final List<String> served = new CopyOnWriteArrayList<>();
+    private final Map<String, Transport> transports = new HashMap<>();
+ private final List<String> served = new CopyOnWriteArrayList<>();
     private final RenderedObjects front = node("front", () -> Optional.of(FILE));
 
     @Test
@@ -74,6 +82,43 @@ class VisitRelayTest {
         }
     }
 
+    @Test
+    void theTriesOfAClientThatKeepsLeavingShareOneCall() {
+        CountDownLatch rendered = new CountDownLatch(1);
+        node("slow", () -> {
+            Uninterruptibles.awaitUninterruptibly(rendered);
+            return Optional.of(FILE);
+        });
+        Patience leaves = new Patience(served::isEmpty, () -> true);
+
+        for (int tries = 0; tries < 3; tries++) {
+            assertThatThrownBy(() -> leaves.call(() -> front.on("slow").resolve(TABLE, LIST, "agent")))
+                    .hasMessageContaining("still rendering");
+        }
+        rendered.countDown();
+
+        assertThat(served).containsExactly("slow " + LIST + " agent");
+    }
+
+    @Test
+    void allNodesLeaveATablesLargeRenderingsToOneOrToTheNextIfThatHasGone() {
+        List<String> names = new ArrayList<>(List.of("a", "b", "c", "d"));
+        names.forEach(name -> node(name, () -> Optional.of(FILE)));
+
+        for (int round = 0; round < 2; round++) {
+            served.clear();
+            List<String> chosen = names.stream()
+                    .filter(name -> !new ChosenRenderer(transports.get(name), () -> List.of("a", "b", "c", "d"))
+                            .render(TABLE, LIST))
+                    .toList();
+
+            assertThat(chosen).hasSize(1);
+            assertThat(served).hasSize(names.size() - 1).containsOnly(chosen.getFirst() + " " + LIST + " ");
+            names.removeAll(chosen);
+            network.leave(chosen.getFirst());
+        }
+    }
+
     private RenderedObjects node(String name, Supplier<Optional<FoundObject>> answer) {
         RenderedObjects local = new RenderedObjects() {
             @Override
@@ -88,6 +133,7 @@ class VisitRelayTest {
                 served.add(String.join(" ", name, key, receipt, content.toStringUtf8()));
             }
         };
-        return VisitRelay.over(network.join(name), local, new Scheduler());
+        transports.put(name, network.join(name));
+ return VisitRelay.over(transports.get(name), local, new Scheduler());
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.s3.http;
 
+import io.tallyhouse.runtime.Patience;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -145,6 +146,11 @@ public final class S3Exchange {
 
     public void closeAfterReply() {
         wire.closeAfterReply();
+    }
+
+    /** For what its request waits on. */
+    public Patience whileClientStays() {
+        return new Patience(() -> !wire.hasClientLeft() && !wire.isAboutToClose(), () -> !wire.isAboutToClose());
     }
 
     public void abort() {

@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.render;
 
+import java.util.function.BooleanSupplier;
 import io.tallyhouse.iceberg.DeleteTargets;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
@@ -18,8 +19,9 @@ import java.util.function.Predicate;
 
 /** Reads one rendering's changes page by page. Few renderings at once may read many, which bounds their memory. */
 final class ChangePages implements AutoCloseable {
+    static final int FEW_FILES = 5000;
+
     private static final int PAGE_FILES = 2000;
-    private static final int FEW_FILES = 5000;
 
     private final Tables tables;
     private final TableId table;
@@ -30,6 +32,16 @@ final class ChangePages implements AutoCloseable {
         this.tables = tables;
         this.table = table;
         this.place = largeRenderings.placeFor(table.tenant());
+    }
+
+    /** For a rendering that is known to be large, which then has nothing in memory while it waits. */
+    void awaitPlace(BooleanSupplier isAwaited) {
+        if (!place.tryTake()) {
+            place.take();
+            if (!isAwaited.getAsBoolean()) {
+                throw Failure.UNAVAILABLE.because("the rendering's readers left before its turn came");
+            }
+        }
     }
 
     /** A large rendering repeats a step that meets a passing fault, since starting again might never end. */

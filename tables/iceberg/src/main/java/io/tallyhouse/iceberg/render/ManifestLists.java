@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg.render;
 
+import java.util.function.BooleanSupplier;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
@@ -89,7 +91,8 @@ public final class ManifestLists {
     private final Cache<Series.Key, Rendering> earlierNotes =
             CacheBuilder.newBuilder().maximumSize(NOTES).build();
 
-    private final Map<TableId, Lock> turns = new MapMaker().weakValues().makeMap();
+    private final RenderingQueue queue;
+    private final OtherRenderers others;
     private final MisfiledSnapshots misfiled = new MisfiledSnapshots();
     private final LargeWork largeRenderings = new LargeWork(LARGE_RENDERINGS);
 
@@ -97,9 +100,9 @@ public final class ManifestLists {
             Catalog catalog,
             Renderings renderings,
             Layouts layouts,
-            Histories histories,
-            LongSupplier nanos,
-            long cacheBytes) {
+            Histories histories, Scheduler scheduler, OtherRenderers others, LongSupplier nanos, long cacheBytes) {
+ this.queue = new RenderingQueue(scheduler);
+ this.others = others;
         this.catalog = catalog;
         this.renderings = renderings;
         this.layouts = layouts;
@@ -296,24 +299,21 @@ public final class ManifestLists {
         }
     }
 
-    /** A table's renderings take turns, or every read during a long first one would start another from scratch. */
+    /** A list that is already noted does not wait for the table's other renderings. */
     private ManifestList find(Series series, long snapshotId) {
-        Lock turn = turns.computeIfAbsent(series.table(), _ -> new ReentrantLock(true));
-        if (!turn.tryLock()) {
-            Optional<ManifestList> done = openIfOf(series, snapshotId, latest(series, snapshotId));
-            if (done.isPresent()) {
-                return done.get();
-            }
-            turn.lock();
-        }
-        try {
-            return cached(series, snapshotId).orElseGet(() -> {
-                Optional<Rendering> latest = latest(series, snapshotId);
-                return openIfOf(series, snapshotId, latest).orElseGet(() -> renderFrom(series, snapshotId, latest));
-            });
-        } finally {
-            turn.unlock();
-        }
+        Series.Key key = series.key(snapshotId);
+        boolean looksFirst = notes.getIfPresent(key) != null || queue.isBusy(series.table());
+        return openIfOf(series, snapshotId, looksFirst ? latest(series, snapshotId) : Optional.empty())
+                .orElseGet(() -> queue.await(
+                        series.table(),
+                        key,
+                        isAwaited ->
+                                cached(series, snapshotId).orElseGet(() -> inTurn(series, snapshotId, isAwaited))));
+    }
+
+    private ManifestList inTurn(Series series, long snapshotId, BooleanSupplier isAwaited) {
+        Optional<Rendering> latest = latest(series, snapshotId);
+        return openIfOf(series, snapshotId, latest).orElseGet(() -> renderFrom(series, snapshotId, latest, isAwaited));
     }
 
     /** Empty unless the list needs nothing stored. More work than that deserves the newest note. */
@@ -384,23 +384,35 @@ public final class ManifestLists {
         return list;
     }
 
-    private ManifestList renderFrom(Series series, long snapshotId, Optional<Rendering> latest) {
+    private ManifestList renderFrom(
+            Series series, long snapshotId, Optional<Rendering> latest, BooleanSupplier isAwaited) {
         Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(series.table()), snapshotId);
         try {
-            return render(
-                    series, snapshot, latest.map(note -> base(series, note)).orElse(TailBase.NONE));
+            return render(series, snapshot, latest.map(note -> base(series, note)).orElse(TailBase.NONE), isAwaited);
         } catch (RequestException failure) {
             boolean baseWentAway = IcebergRefusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
             if (latest.isEmpty() || !baseWentAway) {
                 throw failure;
             }
-            return render(series, snapshot, TailBase.NONE);
+            return render(series, snapshot, TailBase.NONE, isAwaited);
         }
     }
 
     /** Of two nodes that render at once, the first to be noted wins. */
-    private ManifestList render(Series series, Snapshot snapshot, TailBase base) {
+    private ManifestList render(Series series, Snapshot snapshot, TailBase base, BooleanSupplier isAwaited) {
+        long snapshotId = snapshot.getId();
+        long newFiles = snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles() - base.liveFiles();
+        boolean isLarge = newFiles > ChangePages.FEW_FILES;
+        if (isLarge && others.render(series.table(), series.listName(snapshotId).path())) {
+            Optional<ManifestList> theirs = openIfOf(series, snapshotId, latest(series, snapshotId));
+            if (theirs.isPresent()) {
+                return theirs.get();
+            }
+        }
         try (ChangePages changes = new ChangePages(catalog.tables(), series.table(), largeRenderings)) {
+            if (isLarge) {
+                changes.awaitPlace(isAwaited);
+            }
             DraftList draft = tails.draft(series, snapshot, base)
                     .orElseGet(() -> store(series, snapshot, base.stored(), changes));
             Rendering winner = changes.step(() -> catalog.commits().recordRendering(series.table(), draft.note()));
