@@ -61,8 +61,8 @@ public final class TableShards {
                 shards, packer, settings.get(TableSettings.STEP_ROWS), settings.get(TableSettings.PIN_MAX));
         this.files = new BufferedStore(
                 shards, new ShardClient(new ReadOnlyGroups(groups::queryStale), shardCount, settings), store);
-        Tables tables = new ShardTables(shards);
-        Pins pins = new ShardPins(shards, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
+        ShardTables tables = new ShardTables(shards);
+        Pins pins = new ShardPins(shards, tables, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
         Commits commits = new Committer(shards, new StoreChecks(files), tables, pins, new SecureRandom(), othersCommit);
         this.catalog = new Catalog(groups, shards::shards, tables, commits, pins, upkeep, new ShardInventory(shards));
     }

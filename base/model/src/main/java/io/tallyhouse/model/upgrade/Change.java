@@ -47,6 +47,7 @@ public enum Change {
     DROP_HORIZON(Level.SIX, "forgetting old drops, and recording the living tables instead"),
     CHORES_FROM_A_TIME(Level.SIX, "claiming a home's chores from the first that is due"),
     GRANTS_IN_PINS(Level.SIX, "recording the grants under which a pin was taken"),
+    PACKED_HISTORY(Level.SEVEN, "compressing the history that a load fetches"),
     EVENT_ID_LANDINGS(Level.SEVEN, "keeping each landing of an event's id, and what an emptying discards"),
     POSTS_WITHOUT_DEDUPE(Level.SEVEN, "a post with the option dedupe"),
     STATED_DISCARDS(Level.SEVEN, "a statement saying how many rows it changed, and that it emptied its table"),

@@ -1,5 +1,7 @@
 package io.tallyhouse.catalog.client.shard;
 
+import io.tallyhouse.model.upgrade.Change;
+import io.tallyhouse.catalog.protocol.SnapshotPacking;
 import static io.tallyhouse.catalog.client.shard.ShardClient.command;
 import static io.tallyhouse.catalog.client.shard.ShardClient.query;
 import static io.tallyhouse.catalog.client.shard.ShardClient.target;
@@ -26,15 +28,15 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Takes, renews and ends pins in their tables' shards. */
-public record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration, String holder, long maxHeld)
+public record ShardPins(ShardClient shards, ShardTables tables, Duration longestLife, Duration holdDuration, String holder, long maxHeld)
         implements Pins {
-    public ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration) {
-        this(shards, longestLife, holdDuration, "", 0);
+    public ShardPins(ShardClient shards, ShardTables tables, Duration longestLife, Duration holdDuration) {
+        this(shards, tables, longestLife, holdDuration, "", 0);
     }
 
     @Override
     public Pins heldBy(String credential, long maxPerShard) {
-        return new ShardPins(shards, longestLife, holdDuration, credential, maxPerShard);
+        return new ShardPins(shards, tables, longestLife, holdDuration, credential, maxPerShard);
     }
 
     @Override
@@ -136,16 +138,15 @@ public record ShardPins(ShardClient shards, Duration longestLife, Duration holdD
     public Loaded load(TableRef table, OptionalLong snapshotId, KnownTable known) {
         HoldRequest.Builder hold = HoldRequest.newBuilder();
         snapshotId.ifPresent(hold::setSnapshotId);
-        TableReply news = shards.read(query(target(table)).setHold(hold.clone().setKnown(known)));
+        TableReply news = shards.read(query(target(table)).setHold(hold.clone().setKnown(known).setTakesPacked(shards.has(Change.PACKED_HISTORY))));
         TableDescription held = holdUnless(news, table, hold);
         // A rebuild between the two calls changes the version, and what the ids mean.
         if (held.getHead().getDefinitionVersion() != news.getHead().getDefinitionVersion()) {
             return new Loaded(held, List.of(), List.of(), Optional.empty(), Optional.empty());
         }
-        return new Loaded(
-                held,
-                news.getPartsList(),
-                news.getSnapshotsList(),
+        tables.expectLayout(table.id(), held.getDefinition(), news.getPartsList());
+ return new Loaded( held, news.getPartsList(),
+                SnapshotPacking.snapshots(news),
                 news.hasRendering() ? Optional.of(news.getRendering()) : Optional.empty(),
                 news.hasEncodedFiles()
                         ? Optional.of(new NewestFiles(news.getFilesAfter(), news.getEncodedFiles()))

@@ -1,5 +1,8 @@
 package io.tallyhouse.catalog.client.shard;
 
+import com.google.common.collect.Iterables;
+import com.google.common.cache.CacheBuilder;
+import java.util.concurrent.ConcurrentMap;
 import static io.tallyhouse.catalog.client.shard.ShardClient.query;
 import static io.tallyhouse.catalog.client.shard.ShardClient.target;
 
@@ -48,7 +51,16 @@ public final class ShardTables implements Tables {
     private static final long LAYOUT_CACHE_BYTES =
             Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 8);
 
+    private static final long UNPARSED_BYTES = 8 << 20;
+
     private final ShardClient shards;
+
+    /** Replies like the shard's, for the commits that may follow engines' loads. Caffeine would turn away what is used only once. */
+    private final ConcurrentMap<TableId, TableReply> unparsedLayouts = CacheBuilder.newBuilder()
+            .maximumWeight(UNPARSED_BYTES)
+            .<TableId, TableReply>weigher((_, reply) -> 2 * reply.getSerializedSize() + 1000)
+            .build()
+            .asMap();
     private final Cache<TableId, TableLayout> layouts = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(LAYOUT_CACHE_BYTES)
@@ -111,13 +123,27 @@ public final class ShardTables implements Tables {
         return Optional.ofNullable(layouts.getIfPresent(table));
     }
 
+    /** @param parts none, or those of the definition's layout and maybe its sort order */
+    void expectLayout(TableId table, Definition definition, List<DefinitionPart> parts) {
+        if (!parts.isEmpty()) {
+            unparsedLayouts.put(
+                    table,
+                    TableReply.newBuilder()
+                            .setDefinition(definition)
+                            .addAllParts(Iterables.filter(parts, part -> part.getKind() != DefinitionPart.Kind.SORT_ORDER))
+                            .build());
+        }
+    }
+
     @Override
     public TableLayout layout(TableId table, long minVersion) {
         TableLayout cached = layouts.getIfPresent(table);
         if (cached != null && cached.definition().getVersion() >= minVersion) {
             return cached;
         }
-        TableReply reply = shards.read(query(target(table)).setLayout(Nothing.getDefaultInstance()));
+        TableReply reply = Optional.ofNullable(unparsedLayouts.remove(table))
+                .filter(brought -> brought.getDefinition().getVersion() >= minVersion)
+                .orElseGet(() -> shards.read(query(target(table)).setLayout(Nothing.getDefaultInstance())));
         Definition definition = reply.getDefinition();
         TableLayout fresh = TableLayout.parse(
                 definition.toBuilder().setNames(names(table, definition)).build(), reply.getPartsList());

@@ -1,5 +1,8 @@
 package io.tallyhouse.catalog.machine.dispatch;
 
+import io.tallyhouse.catalog.protocol.SnapshotPacking;
+import com.google.protobuf.ByteString;
+import java.util.List;
 import io.tallyhouse.catalog.machine.files.ChangeListing;
 import io.tallyhouse.catalog.machine.files.TableView;
 import io.tallyhouse.catalog.machine.retention.DefinitionVersions;
@@ -43,7 +46,8 @@ final class LoadDelta {
         long heldId = hold.hasSnapshotId() ? hold.getSnapshotId() : head.getSnapshotId();
         if (known.getSnapshotId() < heldId) {
             int unknown = (int) Math.min(MAX_SNAPSHOTS, heldId - known.getSnapshotId());
-            reply.addAllSnapshots(SnapshotHistory.page(table, known.getSnapshotId(), unknown));
+            List<ByteString> snapshots = SnapshotHistory.page(table, known.getSnapshotId(), unknown);
+ if (hold.getTakesPacked()) { SnapshotPacking.add(snapshots, reply); } else { reply.addAllSnapshots(snapshots); }
             Rendering rendering = RenderingRows.latest(table, known.getRenderingName(), heldId);
             reply.setRendering(
                     rendering != null
