@@ -1,13 +1,13 @@
 package io.tallyhouse.gateway;
 
-import io.tallyhouse.iceberg.render.OtherRenderers;
-import io.tallyhouse.runtime.scheduler.Scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.iceberg.render.OtherRenderers;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,14 @@ class BriefFailuresTest {
     private final TestGateway gateway = new TestGateway(
             Map.of(),
             (backend, store) -> List.of(new IcebergRoutes(
-                    backend, new IcebergService(backend.catalog(), store, new Scheduler(), OtherRenderers.NONE, Settings.DEFAULTS, System::nanoTime))));
+                    backend,
+                    new IcebergService(
+                            backend.catalog(),
+                            store,
+                            new Scheduler(),
+                            OtherRenderers.NONE,
+                            Settings.DEFAULTS,
+                            System::nanoTime))));
     private final TestTenant acme = gateway.tenant("acme");
     private final TestTable table = acme.table("t");
 

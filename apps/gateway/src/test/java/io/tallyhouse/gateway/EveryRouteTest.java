@@ -1,7 +1,5 @@
 package io.tallyhouse.gateway;
 
-import io.tallyhouse.iceberg.render.OtherRenderers;
-import io.tallyhouse.runtime.scheduler.Scheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,9 +18,11 @@ import io.tallyhouse.gateway.routes.OpenApi;
 import io.tallyhouse.gateway.writes.EventRoutes;
 import io.tallyhouse.gateway.writes.FileRoutes;
 import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.iceberg.render.OtherRenderers;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.replication.export.ReplicaDigests;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
@@ -53,7 +53,13 @@ class EveryRouteTest {
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),
                     new IcebergRoutes(
                             backend,
-                            new IcebergService(backend.catalog(), store, new Scheduler(), OtherRenderers.NONE, Settings.DEFAULTS, System::nanoTime))));
+                            new IcebergService(
+                                    backend.catalog(),
+                                    store,
+                                    new Scheduler(),
+                                    OtherRenderers.NONE,
+                                    Settings.DEFAULTS,
+                                    System::nanoTime))));
     private final TestTenant victim = gateway.tenant("victim");
     private final TestTenant intruder = gateway.tenant("intruder");
     private final TestTable table = victim.table("t");

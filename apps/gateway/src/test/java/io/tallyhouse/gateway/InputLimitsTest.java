@@ -1,10 +1,10 @@
 package io.tallyhouse.gateway;
 
-import io.tallyhouse.iceberg.render.OtherRenderers;
-import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.iceberg.render.OtherRenderers;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -20,7 +20,14 @@ class InputLimitsTest {
     private final TestGateway gateway = new TestGateway(
             Map.of("limit.ddl", "100000"),
             (backend, store) -> List.of(new IcebergRoutes(
-                    backend, new IcebergService(backend.catalog(), store, new Scheduler(), OtherRenderers.NONE, Settings.DEFAULTS, System::nanoTime))));
+                    backend,
+                    new IcebergService(
+                            backend.catalog(),
+                            store,
+                            new Scheduler(),
+                            OtherRenderers.NONE,
+                            Settings.DEFAULTS,
+                            System::nanoTime))));
     private final ApiCaller caller = gateway.tenant("acme").caller;
 
     @AfterEach

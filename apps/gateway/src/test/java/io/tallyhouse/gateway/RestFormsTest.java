@@ -1,14 +1,14 @@
 package io.tallyhouse.gateway;
 
-import io.tallyhouse.iceberg.render.OtherRenderers;
-import io.tallyhouse.runtime.scheduler.Scheduler;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.iceberg.render.OtherRenderers;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -24,7 +24,14 @@ class RestFormsTest {
     private final TestGateway gateway = new TestGateway(
             Map.of(),
             (backend, store) -> List.of(new IcebergRoutes(
-                    backend, new IcebergService(backend.catalog(), store, new Scheduler(), OtherRenderers.NONE, Settings.DEFAULTS, System::nanoTime))));
+                    backend,
+                    new IcebergService(
+                            backend.catalog(),
+                            store,
+                            new Scheduler(),
+                            OtherRenderers.NONE,
+                            Settings.DEFAULTS,
+                            System::nanoTime))));
 
     private final TestTenant acme = gateway.tenant("acme");
 

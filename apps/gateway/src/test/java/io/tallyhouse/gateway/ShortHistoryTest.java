@@ -1,11 +1,10 @@
 package io.tallyhouse.gateway;
 
-import io.tallyhouse.iceberg.render.OtherRenderers;
-import io.tallyhouse.runtime.scheduler.Scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.iceberg.render.OtherRenderers;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Definition;
@@ -14,6 +13,7 @@ import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,14 @@ class ShortHistoryTest {
     private final TestGateway gateway = new TestGateway(
             Map.of(),
             (backend, store) -> List.of(new IcebergRoutes(
-                    backend, new IcebergService(backend.catalog(), store, new Scheduler(), OtherRenderers.NONE, Settings.DEFAULTS, System::nanoTime))));
+                    backend,
+                    new IcebergService(
+                            backend.catalog(),
+                            store,
+                            new Scheduler(),
+                            OtherRenderers.NONE,
+                            Settings.DEFAULTS,
+                            System::nanoTime))));
     private final TestTenant acme = gateway.tenant("acme");
     private final TestTable brief = acme.table(
             "brief",

@@ -1,6 +1,5 @@
 package io.tallyhouse.server;
 
-import io.tallyhouse.gateway.iceberg.ChosenRenderer;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -35,6 +34,7 @@ import io.tallyhouse.gateway.admin.DigestRoutes;
 import io.tallyhouse.gateway.admin.MembershipRoutes;
 import io.tallyhouse.gateway.admin.RebuildRoutes;
 import io.tallyhouse.gateway.admin.UpgradeRoutes;
+import io.tallyhouse.gateway.iceberg.ChosenRenderer;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.iceberg.VisitRelay;
 import io.tallyhouse.gateway.routes.Paging;

@@ -62,7 +62,8 @@ public final class TableShards {
         this.files = new BufferedStore(
                 shards, new ShardClient(new ReadOnlyGroups(groups::queryStale), shardCount, settings), store);
         ShardTables tables = new ShardTables(shards);
-        Pins pins = new ShardPins(shards, tables, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
+        Pins pins =
+                new ShardPins(shards, tables, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
         Commits commits = new Committer(shards, new StoreChecks(files), tables, pins, new SecureRandom(), othersCommit);
         this.catalog = new Catalog(groups, shards::shards, tables, commits, pins, upkeep, new ShardInventory(shards));
     }

@@ -76,7 +76,8 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
             String userAgent = Objects.requireNonNullElse(call.exchange().header(HttpHeaderNames.USER_AGENT), "");
             return call.exchange()
                     .whileClientStays()
-                    .call(() -> rendered.on(call.grant().visitNode()).resolve(call.grant().table(), path, userAgent));
+                    .call(() -> rendered.on(call.grant().visitNode())
+                            .resolve(call.grant().table(), path, userAgent));
         }
         return withContent
                 ? store.findToRead(call.key())

@@ -1,7 +1,5 @@
 package io.tallyhouse.iceberg;
 
-import io.tallyhouse.iceberg.render.OtherRenderers;
-import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.iceberg.commit.ImportMemory;
 import io.tallyhouse.iceberg.commit.RecentUploads;
 import io.tallyhouse.iceberg.commit.RetryTurns;
@@ -14,12 +12,14 @@ import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableListings;
 import io.tallyhouse.iceberg.plan.ScanPlanner;
 import io.tallyhouse.iceberg.render.ManifestLists;
+import io.tallyhouse.iceberg.render.OtherRenderers;
 import io.tallyhouse.iceberg.render.Renderings;
 import io.tallyhouse.iceberg.view.Views;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -34,7 +34,13 @@ public final class IcebergService {
     private final ScanPlanner planner;
     private final RenderedObjects renderedObjects;
 
-    public IcebergService(Catalog catalog, ObjectStore store, Scheduler scheduler, OtherRenderers others, Settings settings, LongSupplier nanos) {
+    public IcebergService(
+            Catalog catalog,
+            ObjectStore store,
+            Scheduler scheduler,
+            OtherRenderers others,
+            Settings settings,
+            LongSupplier nanos) {
         // Lists, plans and definitions get an eighth of the memory each. History gets what holds and uploads leave of
         // the rest.
         long cacheBytes = settings.get(IcebergSettings.CACHE_BYTES) / 8;
@@ -45,7 +51,8 @@ public final class IcebergService {
                 catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS), cacheBytes);
         TableListings listings = new TableListings(parts, histories, new Mappings(catalog.tables(), cacheBytes / 4));
         Renderings renderings = new Renderings(catalog, store);
-        ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, scheduler, others, nanos, cacheBytes);
+        ManifestLists lists =
+                new ManifestLists(catalog, renderings, layouts, histories, scheduler, others, nanos, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
         Duration hold = catalog.pins().holdDuration();
         RecentUploads uploads = new RecentUploads(hold.dividedBy(UPLOAD_LIVES_PER_HOLD), nanos, cacheBytes / 2);

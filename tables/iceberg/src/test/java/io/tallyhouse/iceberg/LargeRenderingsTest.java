@@ -1,21 +1,18 @@
 package io.tallyhouse.iceberg;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.Set;
-import io.tallyhouse.model.TableId;
-import io.tallyhouse.runtime.Patience;
-import io.tallyhouse.iceberg.render.OtherRenderers;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.plan.PlanPage;
+import io.tallyhouse.iceberg.render.OtherRenderers;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Definitions;
@@ -25,6 +22,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.runtime.LargeWork;
+import io.tallyhouse.runtime.Patience;
 import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +30,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -108,7 +108,8 @@ class LargeRenderingsTest {
         }
         released.countDown();
 
-        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(3, 0), "")).isPresent();
+        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(3, 0), ""))
+                .isPresent();
         render(node, table);
         assertThat(calls.count("recordRendering")).isEqualTo(2);
         assertThat(calls.count("changes")).as("four pages and a tail").isEqualTo(5);
@@ -132,7 +133,8 @@ class LargeRenderingsTest {
         tables.forEach(table -> render(node, table));
 
         assertThat(passedOn).containsExactly(tables.get(0).id(), tables.get(2).id());
-        assertThat(renderedHere).containsExactlyInAnyOrder(tables.get(1).id(), tables.get(2).id());
+        assertThat(renderedHere)
+                .containsExactlyInAnyOrder(tables.get(1).id(), tables.get(2).id());
     }
 
     @Test
@@ -260,7 +262,7 @@ class LargeRenderingsTest {
     /** Until it has stalled, or waits for a place. */
     private void startUntilItWaits(Runnable request) {
         int before = stalled.get();
- lastReader = Thread.currentThread();
+        lastReader = Thread.currentThread();
         Thread thread = Thread.ofPlatform().start(request);
         requests.add(thread);
         while (stalled.get() == before && !waitsForPlace(lastReader)) {
@@ -276,21 +278,25 @@ class LargeRenderingsTest {
     }
 
     private IcebergService node(BiConsumer<String, Object[]> beforeCall) {
- return node(OtherRenderers.NONE, beforeCall);
- }
+        return node(OtherRenderers.NONE, beforeCall);
+    }
 
- private IcebergService node(OtherRenderers others, BiConsumer<String, Object[]> beforeCall) {
+    private IcebergService node(OtherRenderers others, BiConsumer<String, Object[]> beforeCall) {
         Catalog real = lake.catalog;
         return lake.newNode(
                 new Catalog(
                         real,
                         real.shards(),
-                        watched(Tables.class, real.tables(), beforeCall.andThen((_, _) -> lastReader = Thread.currentThread())),
+                        watched(
+                                Tables.class,
+                                real.tables(),
+                                beforeCall.andThen((_, _) -> lastReader = Thread.currentThread())),
                         watched(Commits.class, real.commits(), beforeCall),
                         real.pins(),
                         real.upkeep(),
                         real.inventory()),
-                watched(ObjectStore.class, lake.store, beforeCall), others,
+                watched(ObjectStore.class, lake.store, beforeCall),
+                others,
                 Settings.DEFAULTS);
     }
 

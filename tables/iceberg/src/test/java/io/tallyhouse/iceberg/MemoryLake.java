@@ -1,9 +1,8 @@
 package io.tallyhouse.iceberg;
 
-import io.tallyhouse.iceberg.render.OtherRenderers;
-import io.tallyhouse.runtime.scheduler.Scheduler;
 import com.google.common.collect.ImmutableList;
 import io.tallyhouse.catalog.table.MemoryCatalog;
+import io.tallyhouse.iceberg.render.OtherRenderers;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntries;
@@ -18,6 +17,7 @@ import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -63,10 +63,15 @@ final class MemoryLake {
     }
 
     IcebergService newNode(Catalog seenCatalog, ObjectStore seenStore, Settings settings) {
- return newNode(seenCatalog, seenStore, OtherRenderers.NONE, settings);
- }
+        return newNode(seenCatalog, seenStore, OtherRenderers.NONE, settings);
+    }
 
- IcebergService newNode(Catalog seenCatalog, ObjectStore seenStore, OtherRenderers others, Settings settings) { return new IcebergService( seenCatalog, seenStore, new Scheduler(), others,
+    IcebergService newNode(Catalog seenCatalog, ObjectStore seenStore, OtherRenderers others, Settings settings) {
+        return new IcebergService(
+                seenCatalog,
+                seenStore,
+                new Scheduler(),
+                others,
                 settings,
                 () -> TimeUnit.MILLISECONDS.toNanos(memory.groups().clock().millis()));
     }

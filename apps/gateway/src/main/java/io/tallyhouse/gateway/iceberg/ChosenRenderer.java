@@ -24,9 +24,8 @@ public record ChosenRenderer(Transport transport, Supplier<Collection<String>> w
         String chosen = Stream.concat(
                         Stream.of(transport.self()),
                         willing.get().stream().filter(node -> VisitRelay.reaches(transport, node)))
-                .max(Comparator.comparingLong(node -> Hashing.murmur3_128()
-                        .hashString(table + node, UTF_8)
-                        .asLong()))
+                .max(Comparator.comparingLong(node ->
+                        Hashing.murmur3_128().hashString(table + node, UTF_8).asLong()))
                 .orElseThrow();
         try {
             return !chosen.equals(transport.self())

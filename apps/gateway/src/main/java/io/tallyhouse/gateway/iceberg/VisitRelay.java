@@ -1,8 +1,5 @@
 package io.tallyhouse.gateway.iceberg;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import io.tallyhouse.runtime.LongWait;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.protocol.StoredMessages;
 import io.tallyhouse.iceberg.IcebergRefusals;
@@ -10,21 +7,22 @@ import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.iceberg.visit.NotedUpload;
 import io.tallyhouse.iceberg.visit.RenderedFile;
 import io.tallyhouse.iceberg.visit.RenderedRead;
-import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.upgrade.Change;
+import io.tallyhouse.runtime.scheduler.LongWait;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
-import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Keeps an engine's visit on the node that served its load, even if a balancer sends its S3 requests elsewhere. That node has

@@ -1,15 +1,9 @@
 package io.tallyhouse.gateway.iceberg;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.CountDownLatch;
-import io.tallyhouse.runtime.Patience;
-import io.tallyhouse.transport.Transport;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.model.Failure;
@@ -17,11 +11,17 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.runtime.Patience;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.transport.InProcessNetwork;
+import io.tallyhouse.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class VisitRelayTest {
     private final InProcessNetwork network = new InProcessNetwork();
 
     private final Map<String, Transport> transports = new HashMap<>();
- private final List<String> served = new CopyOnWriteArrayList<>();
+    private final List<String> served = new CopyOnWriteArrayList<>();
     private final RenderedObjects front = node("front", () -> Optional.of(FILE));
 
     @Test
@@ -134,6 +134,6 @@ class VisitRelayTest {
             }
         };
         transports.put(name, network.join(name));
- return VisitRelay.over(transports.get(name), local, new Scheduler());
+        return VisitRelay.over(transports.get(name), local, new Scheduler());
     }
 }

@@ -1,11 +1,10 @@
 package io.tallyhouse.catalog.client.shard;
 
-import io.tallyhouse.model.upgrade.Change;
-import io.tallyhouse.catalog.protocol.SnapshotPacking;
 import static io.tallyhouse.catalog.client.shard.ShardClient.command;
 import static io.tallyhouse.catalog.client.shard.ShardClient.query;
 import static io.tallyhouse.catalog.client.shard.ShardClient.target;
 
+import io.tallyhouse.catalog.protocol.SnapshotPacking;
 import io.tallyhouse.catalog.protocol.tables.HoldRequest;
 import io.tallyhouse.catalog.protocol.tables.TableCommand;
 import io.tallyhouse.catalog.protocol.tables.TableQuery;
@@ -19,6 +18,7 @@ import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.upgrade.Change;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,7 +28,13 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Takes, renews and ends pins in their tables' shards. */
-public record ShardPins(ShardClient shards, ShardTables tables, Duration longestLife, Duration holdDuration, String holder, long maxHeld)
+public record ShardPins(
+        ShardClient shards,
+        ShardTables tables,
+        Duration longestLife,
+        Duration holdDuration,
+        String holder,
+        long maxHeld)
         implements Pins {
     public ShardPins(ShardClient shards, ShardTables tables, Duration longestLife, Duration holdDuration) {
         this(shards, tables, longestLife, holdDuration, "", 0);
@@ -138,14 +144,17 @@ public record ShardPins(ShardClient shards, ShardTables tables, Duration longest
     public Loaded load(TableRef table, OptionalLong snapshotId, KnownTable known) {
         HoldRequest.Builder hold = HoldRequest.newBuilder();
         snapshotId.ifPresent(hold::setSnapshotId);
-        TableReply news = shards.read(query(target(table)).setHold(hold.clone().setKnown(known).setTakesPacked(shards.has(Change.PACKED_HISTORY))));
+        TableReply news = shards.read(query(target(table))
+                .setHold(hold.clone().setKnown(known).setTakesPacked(shards.has(Change.PACKED_HISTORY))));
         TableDescription held = holdUnless(news, table, hold);
         // A rebuild between the two calls changes the version, and what the ids mean.
         if (held.getHead().getDefinitionVersion() != news.getHead().getDefinitionVersion()) {
             return new Loaded(held, List.of(), List.of(), Optional.empty(), Optional.empty());
         }
         tables.expectLayout(table.id(), held.getDefinition(), news.getPartsList());
- return new Loaded( held, news.getPartsList(),
+        return new Loaded(
+                held,
+                news.getPartsList(),
                 SnapshotPacking.snapshots(news),
                 news.hasRendering() ? Optional.of(news.getRendering()) : Optional.empty(),
                 news.hasEncodedFiles()

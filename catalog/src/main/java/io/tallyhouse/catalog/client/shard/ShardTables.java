@@ -1,13 +1,12 @@
 package io.tallyhouse.catalog.client.shard;
 
-import com.google.common.collect.Iterables;
-import com.google.common.cache.CacheBuilder;
-import java.util.concurrent.ConcurrentMap;
 import static io.tallyhouse.catalog.client.shard.ShardClient.query;
 import static io.tallyhouse.catalog.client.shard.ShardClient.target;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.protocol.StoredMessages;
@@ -42,6 +41,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.BinaryOperator;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -61,6 +61,7 @@ public final class ShardTables implements Tables {
             .<TableId, TableReply>weigher((_, reply) -> 2 * reply.getSerializedSize() + 1000)
             .build()
             .asMap();
+
     private final Cache<TableId, TableLayout> layouts = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(LAYOUT_CACHE_BYTES)
@@ -130,7 +131,8 @@ public final class ShardTables implements Tables {
                     table,
                     TableReply.newBuilder()
                             .setDefinition(definition)
-                            .addAllParts(Iterables.filter(parts, part -> part.getKind() != DefinitionPart.Kind.SORT_ORDER))
+                            .addAllParts(
+                                    Iterables.filter(parts, part -> part.getKind() != DefinitionPart.Kind.SORT_ORDER))
                             .build());
         }
     }

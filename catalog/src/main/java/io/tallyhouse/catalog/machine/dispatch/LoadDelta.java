@@ -1,13 +1,12 @@
 package io.tallyhouse.catalog.machine.dispatch;
 
-import io.tallyhouse.catalog.protocol.SnapshotPacking;
 import com.google.protobuf.ByteString;
-import java.util.List;
 import io.tallyhouse.catalog.machine.files.ChangeListing;
 import io.tallyhouse.catalog.machine.files.TableView;
 import io.tallyhouse.catalog.machine.retention.DefinitionVersions;
 import io.tallyhouse.catalog.machine.retention.RenderingRows;
 import io.tallyhouse.catalog.machine.retention.SnapshotHistory;
+import io.tallyhouse.catalog.protocol.SnapshotPacking;
 import io.tallyhouse.catalog.protocol.tables.HoldRequest;
 import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.model.catalog.ChangeScan;
@@ -17,6 +16,7 @@ import io.tallyhouse.model.catalog.HeadOrBuilder;
 import io.tallyhouse.model.catalog.KnownTable;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.Totals;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,11 @@ final class LoadDelta {
         if (known.getSnapshotId() < heldId) {
             int unknown = (int) Math.min(MAX_SNAPSHOTS, heldId - known.getSnapshotId());
             List<ByteString> snapshots = SnapshotHistory.page(table, known.getSnapshotId(), unknown);
- if (hold.getTakesPacked()) { SnapshotPacking.add(snapshots, reply); } else { reply.addAllSnapshots(snapshots); }
+            if (hold.getTakesPacked()) {
+                SnapshotPacking.add(snapshots, reply);
+            } else {
+                reply.addAllSnapshots(snapshots);
+            }
             Rendering rendering = RenderingRows.latest(table, known.getRenderingName(), heldId);
             reply.setRendering(
                     rendering != null

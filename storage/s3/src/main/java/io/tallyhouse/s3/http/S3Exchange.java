@@ -1,6 +1,5 @@
 package io.tallyhouse.s3.http;
 
-import io.tallyhouse.runtime.Patience;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -24,6 +23,7 @@ import io.netty.util.AsciiString;
 import io.tallyhouse.admission.Pass;
 import io.tallyhouse.admission.RecentRefusals;
 import io.tallyhouse.http.ServerExchange;
+import io.tallyhouse.runtime.Patience;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.s3.S3Error;
 import io.tallyhouse.s3.Xml;

@@ -1,6 +1,5 @@
 package io.tallyhouse.iceberg.render;
 
-import java.util.function.BooleanSupplier;
 import io.tallyhouse.iceberg.DeleteTargets;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
@@ -14,6 +13,7 @@ import io.tallyhouse.runtime.OutageRetries;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 

@@ -1,10 +1,7 @@
 package io.tallyhouse.iceberg.render;
 
-import java.util.function.BooleanSupplier;
-import io.tallyhouse.runtime.scheduler.Scheduler;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.data.pruning.Misfiling;
 import io.tallyhouse.iceberg.IcebergRefusals;
@@ -39,14 +36,13 @@ import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.StoreInputFile;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.LargeWork;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.iceberg.ManifestFile;
@@ -100,9 +96,13 @@ public final class ManifestLists {
             Catalog catalog,
             Renderings renderings,
             Layouts layouts,
-            Histories histories, Scheduler scheduler, OtherRenderers others, LongSupplier nanos, long cacheBytes) {
- this.queue = new RenderingQueue(scheduler);
- this.others = others;
+            Histories histories,
+            Scheduler scheduler,
+            OtherRenderers others,
+            LongSupplier nanos,
+            long cacheBytes) {
+        this.queue = new RenderingQueue(scheduler);
+        this.others = others;
         this.catalog = catalog;
         this.renderings = renderings;
         this.layouts = layouts;
@@ -388,7 +388,8 @@ public final class ManifestLists {
             Series series, long snapshotId, Optional<Rendering> latest, BooleanSupplier isAwaited) {
         Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(series.table()), snapshotId);
         try {
-            return render(series, snapshot, latest.map(note -> base(series, note)).orElse(TailBase.NONE), isAwaited);
+            return render(
+                    series, snapshot, latest.map(note -> base(series, note)).orElse(TailBase.NONE), isAwaited);
         } catch (RequestException failure) {
             boolean baseWentAway = IcebergRefusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
             if (latest.isEmpty() || !baseWentAway) {
@@ -401,7 +402,8 @@ public final class ManifestLists {
     /** Of two nodes that render at once, the first to be noted wins. */
     private ManifestList render(Series series, Snapshot snapshot, TailBase base, BooleanSupplier isAwaited) {
         long snapshotId = snapshot.getId();
-        long newFiles = snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles() - base.liveFiles();
+        long newFiles =
+                snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles() - base.liveFiles();
         boolean isLarge = newFiles > ChangePages.FEW_FILES;
         if (isLarge && others.render(series.table(), series.listName(snapshotId).path())) {
             Optional<ManifestList> theirs = openIfOf(series, snapshotId, latest(series, snapshotId));

@@ -3,7 +3,7 @@ package io.tallyhouse.iceberg.render;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.runtime.LongWait;
+import io.tallyhouse.runtime.scheduler.LongWait;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.util.HashMap;

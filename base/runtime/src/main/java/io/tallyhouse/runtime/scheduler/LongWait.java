@@ -1,9 +1,9 @@
-package io.tallyhouse.runtime;
+package io.tallyhouse.runtime.scheduler;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
-import io.tallyhouse.runtime.scheduler.Scheduler;
+import io.tallyhouse.runtime.Patience;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
