@@ -1,5 +1,6 @@
 package io.tallyhouse.server;
 
+import io.tallyhouse.model.catalog.ShardSplit;
 import io.tallyhouse.catalog.client.shard.ShardCount;
 import io.tallyhouse.membership.ClusterService;
 import io.tallyhouse.model.catalog.ShardSplits;
@@ -15,6 +16,11 @@ record MappedShards(ClusterService cluster) implements ShardCount {
     @Override
     public ShardSplits splits() {
         return cluster.splits();
+    }
+
+    @Override
+    public void reopen(ShardSplit split) {
+        cluster.splitting().reopen(split);
     }
 
     @Override

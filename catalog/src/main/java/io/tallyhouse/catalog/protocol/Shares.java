@@ -54,6 +54,10 @@ public final class Shares {
         return parent.getGiftsList().stream().anyMatch(gift -> gift.getChild() == child);
     }
 
+    public static boolean keepsCopyFor(Share parent, int child) {
+        return parent.getDeparture().getSplit().getChild() == child;
+    }
+
     /** Whether the shard has rows to delete. Those of its last gift stay until that split is done. */
     public static boolean canDiscard(Share share) {
         return share.hasDiscardFrom() && !share.hasDeparture();

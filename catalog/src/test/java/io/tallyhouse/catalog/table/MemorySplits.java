@@ -34,6 +34,11 @@ public final class MemorySplits implements ShardCount {
         return splits;
     }
 
+    @Override
+    public void reopen(ShardSplit split) {
+        splits = splits.reopening(split.getChild());
+    }
+
     /** Founds the child, and puts the split in the map. */
     public ShardSplit plan(int parent) {
         groups.host(shards + 1, new ShardMachine(new TableMachine(), new HomeMachine()));

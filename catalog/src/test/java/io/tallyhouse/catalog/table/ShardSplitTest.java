@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
 import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -371,6 +372,63 @@ final class ShardSplitTest {
         assertThat(storedKeys()).isEqualTo(objects);
         IntStream.range(0, 8).forEach(_ -> new EventsTable(memory, Map.of()).head());
         assertThat(memory.census(split.getChild()).getTables()).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aRebuiltParentThatHasTheOnlyRowsOfAFinishedSplitKeepsThem(boolean hadHandedOver, boolean childIsAskedFirst) {
+        tables.forEach(this::append);
+        ShardSplit split = map.plan(1);
+        Runnable emptyChild = memory.groups().saveForRebuild(split.getChild());
+        if (hadHandedOver) {
+            driveUntil(split, SplitStep::hasServe);
+        }
+        Runnable oldParent = memory.groups().saveForRebuild(1);
+        map.finish(split);
+
+        oldParent.run();
+        emptyChild.run();
+        map.driver().shards().share(childIsAskedFirst ? split.getChild() : 1);
+        map.discard(1);
+
+        assertWhole();
+        assertListedOnce();
+        tables.forEach(this::append);
+        assertThat(map.splits().underWay()).containsExactly(split);
+        map.finish(split);
+        assertThat(memory.census(split.getChild()).getTables()).isEqualTo(moving(split).size());
+        assertWhole();
+    }
+
+    @Test
+    void norDoesItDropThemForALaterSplitThatItHadForgotten() {
+        tables.forEach(this::append);
+        ShardSplit split = map.plan(1);
+        Runnable emptyChild = memory.groups().saveForRebuild(split.getChild());
+        driveUntil(split, SplitStep::hasServe);
+        Runnable oldParent = memory.groups().saveForRebuild(1);
+        map.finish(split);
+        map.split(1);
+
+        oldParent.run();
+        emptyChild.run();
+        map.discard(1);
+
+        assertWhole();
+        map.finish(split);
+        assertWhole();
+        assertListedOnce();
+    }
+
+    @Test
+    void aReleaseDeletesNoRowsThatWereNotHandedOver() {
+        tables.forEach(this::append);
+        ShardSplit split = map.plan(1);
+
+        map.driver().release(split);
+        map.discard(1);
+
+        assertWhole();
     }
 
     @Test

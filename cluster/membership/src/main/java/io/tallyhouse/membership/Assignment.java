@@ -13,8 +13,9 @@ import java.util.stream.Stream;
  * @param target the same as {@code members}, unless the group is moving
  * @param epoch the version of the map in which either last changed
  * @param joinedIn for each node of both, the version since which it has been in the group without a break
+ * @param identity tells a shard that was added from any that had its number in a map which has been lost; otherwise zero
  */
-public record Assignment(List<String> members, List<String> target, long epoch, Map<String, Long> joinedIn) {
+public record Assignment(List<String> members, List<String> target, long epoch, Map<String, Long> joinedIn, long identity) {
     public Assignment {
         members = List.copyOf(members);
         target = List.copyOf(target);
@@ -22,7 +23,11 @@ public record Assignment(List<String> members, List<String> target, long epoch, 
     }
 
     public static Assignment founded(List<String> members, long version) {
-        return new Assignment(members, members, version, Maps.toMap(members, _ -> version));
+        return new Assignment(members, members, version, Maps.toMap(members, _ -> version), 0);
+    }
+
+    Assignment identifiedAs(long drawn) {
+        return new Assignment(members, target, epoch, joinedIn, drawn);
     }
 
     public boolean isMoving() {
@@ -59,6 +64,6 @@ public record Assignment(List<String> members, List<String> target, long epoch, 
                 from,
                 to,
                 version,
-                Maps.toMap(Iterables.concat(from, to), node -> joinedIn.getOrDefault(node, version)));
+                Maps.toMap(Iterables.concat(from, to), node -> joinedIn.getOrDefault(node, version)), identity);
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import java.util.function.Supplier;
 import io.tallyhouse.membership.placement.Conditions;
 import io.tallyhouse.membership.root.Root;
 import io.tallyhouse.membership.root.Topology;
@@ -78,8 +79,14 @@ public final class MappedSplits {
                 .isPresent();
     }
 
+    /** Does nothing if the split is no longer at the stage from which it was driven. */
     public void record(ShardSplit split, ShardSplit.Stage reached) {
-        root.change(before -> before.withSplits(before.splits().reaching(split.getChild(), reached)));
+        root.change(before -> before.splits().all().contains(split)
+                ? before.withSplits(before.splits().reaching(split.getChild(), reached)) : before);
+    }
+
+    public void reopen(ShardSplit split) {
+        root.change(before -> before.withSplits(before.splits().reopening(split.getChild())));
     }
 
     /** A node that has not heard of a restore would look for its tables by the cluster's own earlier splits. */
@@ -100,6 +107,12 @@ public final class MappedSplits {
             }
             return before;
         });
+    }
+
+    public void restoreIfNone(Supplier<ShardSplits> saved) {
+        if (root.latest().splits().all().isEmpty()) {
+            restore(saved.get());
+        }
     }
 
     private static RequestException notNew() {

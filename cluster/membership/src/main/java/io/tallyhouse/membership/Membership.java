@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import java.security.SecureRandom;
 import io.tallyhouse.membership.placement.Conditions;
 import io.tallyhouse.membership.placement.InitialLayout;
 import io.tallyhouse.membership.root.Root;
@@ -19,6 +20,8 @@ import java.util.Optional;
 
 /** Checks an operator's changes against the latest map, and commits them. */
 record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) implements ClusterAdmin {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
     @Override
     public void add(ClusterNode node, Optional<String> replaces) {
         if (replaces.equals(Optional.of(node.id()))) {
@@ -113,7 +116,10 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
         }
         List<Assignment> groups = new ArrayList<>(before.groups());
         try {
-            groups.addAll(InitialLayout.spread(present, count, hosts, before.nextVersion()));
+            for (Assignment added : InitialLayout.spread(present, count, hosts, before.nextVersion())) {
+                groups.add(before.level().has(Change.GROUP_IDENTITIES)
+                        ? added.identifiedAs(RANDOM.nextLong(1, Long.MAX_VALUE)) : added);
+            }
         } catch (IllegalArgumentException tooMany) {
             throw Failure.INVALID.because(String.valueOf(tooMany.getMessage()), tooMany);
         }

@@ -1,5 +1,8 @@
 package io.tallyhouse.membership;
 
+import io.tallyhouse.replication.platform.Disk;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -127,6 +130,56 @@ class ClusterServiceTest {
         assertThat(clusters.get("n1").latestMap().nodes())
                 .extracting(ClusterNode::id)
                 .contains("late", "later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatMissedARebuildSetsAsideAShardThatTheMapHasLost(boolean numberIsUsedAgain) throws Exception {
+        shards = 1;
+        start("n1", "n2", "n3");
+        awaitLeaders("n1");
+        stop("n3");
+        addShard("n1");
+        long lostIndex = 50;
+        for (int command = 0; command < lostIndex; command++) {
+            await().pollDelay(Duration.ZERO).atMost(PATIENCE).ignoreExceptions()
+                    .until(() -> replication.get("n1").groups().propose(2, HELLO).join(), HELLO::equals);
+        }
+        stop("n1", "n2");
+        MoreFiles.deleteRecursively(directory.resolve("n1"), RecursiveDeleteOption.ALLOW_INSECURE);
+        start("n1", "n3");
+        clusters.get("n3").attach(new FitParts());
+        ClusterAdmin admin = clusters.get("n3").admin();
+        await().atMost(PATIENCE).until(() -> admin.planRebuild().size() == 2);
+        admin.rebuild(Map.of("root", Instant.EPOCH, "shard 1", Instant.EPOCH), true);
+        await().atMost(PATIENCE).ignoreExceptions().until(() -> clusters.get("n3").latestMap().version() > 1_000_000);
+        if (numberIsUsedAgain) {
+            addShard("n3");
+        }
+
+        start("n2");
+
+        Path abandoned = directory.resolve("n2/replicas/abandoned");
+        await().atMost(PATIENCE).ignoreExceptions().until(() -> Disk.list(abandoned).size() == 1);
+        assertThat(Disk.list(abandoned).getFirst().resolve("rows")).isNotEmptyDirectory();
+        clusters.values().forEach(cluster -> cluster.attach(new FitParts()));
+        await().atMost(PATIENCE).untilAsserted(() -> {
+            ClusterReport status = clusters.get("n2").status();
+            assertThat(status.stopped()).isEmpty();
+            assertThat(status.shards()).hasSize(numberIsUsedAgain ? 2 : 1)
+                    .allMatch(shard -> shard.healthy() && shard.replicas().members().size() == 3);
+        });
+        if (numberIsUsedAgain) {
+            await().atMost(PATIENCE).untilAsserted(() -> assertThat(replication.get("n2").replicas().status(2).join())
+                    .hasValueSatisfying(shard -> assertThat(shard.commitIndex()).isLessThan(lostIndex)));
+        }
+    }
+
+    private void addShard(String via) {
+        await().atMost(PATIENCE).ignoreExceptions().until(() -> {
+            clusters.get(via).admin().setShardCount(2);
+            return clusters.get(via).latestMap().shards().containsKey(2);
+        });
     }
 
     @Test

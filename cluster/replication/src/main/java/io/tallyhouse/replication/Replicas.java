@@ -1,5 +1,6 @@
 package io.tallyhouse.replication;
 
+import java.util.Set;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
 import java.time.Instant;
@@ -33,6 +34,20 @@ public interface Replicas {
      * members} is the preferred leader when the replicas start together.
      */
     void host(int group, List<String> members, StateMachine machine);
+
+    /**
+     * Says which group has this number, before it is routed or hosted. A map that has lost a group gives its number to
+     * another, whose replicas neither hear those of the first nor go on from their rows.
+     *
+     * @param identity not negative; it is zero for a group of which this is never said
+     */
+    void identify(int group, long identity);
+
+    /** The cluster no longer has the group. This node forgets it, and sets its rows aside. */
+    void abandon(int group);
+
+    /** The groups of which this node's disk has anything. It waits for the disk. */
+    Set<Integer> stored();
 
     /** The group is known to have run. If none of its nodes has rows, it stays stopped until it is rebuilt from nothing. */
     void forbidFounding(int group);

@@ -115,6 +115,13 @@ public final class ShardSplits {
                 .toList());
     }
 
+    /** The exception, for a split whose parent a rebuild has given its rows again. */
+    public ShardSplits reopening(int child) {
+        return new ShardSplits(all.stream()
+                .map(split -> split.getChild() == child ? split.toBuilder().clearStage().build() : split)
+                .toList());
+    }
+
     @Override
     public boolean equals(Object other) {
         return other instanceof ShardSplits splits && all.equals(splits.all);

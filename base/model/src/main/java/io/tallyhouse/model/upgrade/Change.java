@@ -51,6 +51,10 @@ public enum Change {
     EVENT_ID_LANDINGS(Level.SEVEN, "keeping each landing of an event's id, and what an emptying discards"),
     POSTS_WITHOUT_DEDUPE(Level.SEVEN, "a post with the option dedupe"),
     STATED_DISCARDS(Level.SEVEN, "a statement saying how many rows it changed, and that it emptied its table"),
+    GROUP_IDENTITIES(Level.SEVEN, "telling an added shard from a lost one that had its number"),
+    DISCARDS_ON_PROOF(Level.SEVEN, "a split's parent keeping its rows until the child is known to have them"),
+    VOUCH_GENERATIONS(Level.SEVEN, "a vouch beginning a generation of the store"),
+    BUCKET_MARK_IN_REPORTS(Level.SEVEN, "telling partners which mark in the bucket a title rests on"),
     ;
 
     private final Level level;

@@ -24,6 +24,11 @@ public interface ShardCount {
         return ShardSplits.NONE;
     }
 
+    /** Has a split carried out again from wherever its two shards are. It blocks. */
+    default void reopen(ShardSplit split) {
+        throw new UnsupportedOperationException("shard %d is in no map".formatted(split.getChild()));
+    }
+
     /** Those that can be given new tenants and tables. A shard that a split has made gets its tables by their hashes. */
     default List<Integer> knownShards() {
         List<Integer> all = through(known());

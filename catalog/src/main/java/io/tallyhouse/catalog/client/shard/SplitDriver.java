@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.client.shard;
 
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.catalog.protocol.Shares;
 import io.tallyhouse.catalog.protocol.tables.Arrival;
 import io.tallyhouse.catalog.protocol.tables.CopyPosition;
@@ -25,9 +26,13 @@ public record SplitDriver(ShardClient shards) {
         Share parent = shards.share(split.getParent());
         Share child = shards.share(split.getChild());
         if (Shares.serves(child)) {
+            // Unless another driver has come between the two reads, such a child has rows from elsewhere.
+            if (!Shares.hasGiven(parent, split.getChild()) && !Shares.hasGiven(shards.share(split.getParent()), split.getChild())) {
+                throw Failure.CONFLICT.because("shard %d serves tables that shard %d never handed over".formatted(split.getChild(), split.getParent()));
+            }
             return true;
         }
-        if (parent.getDeparture().getSplit().getChild() != split.getChild()) {
+        if (!Shares.keepsCopyFor(parent, split.getChild())) {
             if (Shares.hasGiven(parent, split.getChild())) {
                 // The parent has let go of its copy, so the child has served, and a rebuild has taken it back.
                 return true;

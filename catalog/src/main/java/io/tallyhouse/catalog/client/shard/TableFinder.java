@@ -111,12 +111,13 @@ final class TableFinder {
     private void helpToServe(Share parent, int child, int tries) {
         if (tries > TRIES_BEFORE_HELPING && helped.add(child)) {
             try {
-                ShardSplit last = parent.getDeparture().getSplit();
                 unapplied(() -> {
-                    if (last.getChild() == child) {
-                        new SplitDriver(client).advance(last);
+                    if (Shares.keepsCopyFor(parent, child)) {
+                        new SplitDriver(client).advance(parent.getDeparture().getSplit());
                     } else {
-                        client.take(child, SplitStep.newBuilder().setFollow(originIn(latestSplits(), child)));
+                        SplitStep.Follow.Builder follow = SplitStep.Follow.newBuilder();
+                        latestSplits().originOf(child).ifPresent(follow::setOrigin);
+                        client.take(child, SplitStep.newBuilder().setFollow(follow));
                     }
                 });
             } finally {
@@ -127,23 +128,30 @@ final class TableFinder {
     }
 
     /**
-     * Tells a rebuilt shard of the gifts that it has forgotten. The map may not know yet that a child serves, so that is
-     * asked, by a step after which no handover from before the rebuild can make it serve.
+     * Tells a rebuilt shard of the gifts that it has forgotten. The map's stages prove nothing, since the other shard may have
+     * been rebuilt too. So a parent gives rows up only to a child that serves, and a child goes without its rows only
+     * once {@link #helpToServe} has seen that the parent has none.
      */
     private void checkAgainstMap(int shard, Share share) {
         long floor = share.getDoubtedFloor();
         ShardSplits splits = latestSplits();
-        SplitStep.Follow.Builder follow = originIn(splits, shard).setFloor(floor);
+        SplitStep.Follow.Builder follow = SplitStep.Follow.newBuilder().setFloor(floor);
+        splits.originOf(shard).ifPresent(origin -> follow.setOrigin(origin.toBuilder().clearStage()));
         for (ShardSplit split : splits.from(shard).toList()) {
-            if (split.getStage() == ShardSplit.Stage.DONE
-                    || Shares.hasGiven(share, split.getChild())
-                    || (split.getChild() <= map.known() && servesDespite(split, floor))) {
+            if (Shares.hasGiven(share, split.getChild())) {
+                if (split.getStage() == ShardSplit.Stage.DONE && Shares.keepsCopyFor(share, split.getChild())) {
+                    map.reopen(split);
+                }
+            } else if (split.getChild() <= map.known() && servesDespite(split, floor)) {
                 follow.addGifts(split);
+            } else if (split.getStage() != ShardSplit.Stage.COPYING) {
+                map.reopen(split);
             }
         }
         client.take(shard, SplitStep.newBuilder().setFollow(follow));
     }
 
+    /** After this step, no handover from before the rebuild can make the child serve. */
     private boolean servesDespite(ShardSplit split, long floor) {
         SplitStep.Adopt.Builder fence =
                 SplitStep.Adopt.newBuilder().setSplit(split).setAttempt(floor);
@@ -154,12 +162,6 @@ final class TableFinder {
     private ShardSplits latestSplits() {
         Futures.await(map.latest());
         return map.splits();
-    }
-
-    private static SplitStep.Follow.Builder originIn(ShardSplits splits, int shard) {
-        SplitStep.Follow.Builder follow = SplitStep.Follow.newBuilder();
-        splits.originOf(shard).ifPresent(follow::setOrigin);
-        return follow;
     }
 
     private void pause(int tries) {

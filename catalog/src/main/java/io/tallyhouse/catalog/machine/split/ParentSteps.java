@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.machine.split;
 
+import io.tallyhouse.model.upgrade.Change;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.machine.rows.Censuses;
 import io.tallyhouse.catalog.machine.rows.Rebuilds;
@@ -49,15 +50,24 @@ record ParentSteps(Share.Builder share, LogPosition now, WritableRows rows) {
         }
     }
 
-    /** Takes the map's word for a split. The shard may have forgotten it in a rebuild. */
-    void follow(ShardSplit gift) {
-        boolean wasForgotten = !Shares.hasGiven(share.build(), gift.getChild());
-        if (wasForgotten) {
+    /**
+     * Takes word that a child serves.
+     *
+     * @param isSinceRebuild the child was asked after this shard's last rebuild, in which it may have forgotten the gift
+     */
+    void follow(ShardSplit gift, boolean isSinceRebuild) {
+        Share before = share.build();
+        boolean needsProof = ShardLevel.of(rows).has(Change.DISCARDS_ON_PROOF);
+        if (Shares.hasGiven(before, gift.getChild())) {
+            if (gift.getStage() == ShardSplit.Stage.DONE && Shares.keepsCopyFor(before, gift.getChild())) {
+                end();
+            }
+        } else if (isSinceRebuild || !needsProof) {
             share.addGifts(gift);
-            end();
-        } else if (gift.getStage() == ShardSplit.Stage.DONE
-                && share.getDeparture().getSplit().getChild() == gift.getChild()) {
-            end();
+            // An earlier child may yet need the rows that were handed over. All are discarded once that one has them.
+            if (!needsProof || !before.getDeparture().hasHandover()) {
+                end();
+            }
         }
     }
 

@@ -124,8 +124,9 @@ public final class ShareGate {
                     child.follow(map.getOrigin());
                 }
                 if (!changed.hasArrival()) {
-                    map.getGiftsList().forEach(parent::follow);
-                    if (map.getFloor() != 0 && map.getFloor() == changed.getDoubtedFloor()) {
+                    boolean isSinceRebuild = map.getFloor() != 0 && map.getFloor() == changed.getDoubtedFloor();
+                    map.getGiftsList().forEach(gift -> parent.follow(gift, isSinceRebuild));
+                    if (isSinceRebuild) {
                         parent.callOffCopying();
                         changed.clearDoubtedFloor();
                     }

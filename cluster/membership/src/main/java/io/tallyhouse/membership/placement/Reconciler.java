@@ -1,5 +1,6 @@
 package io.tallyhouse.membership.placement;
 
+import java.util.ArrayList;
 import com.google.common.collect.Maps;
 import io.tallyhouse.membership.Assignment;
 import io.tallyhouse.model.Failure;
@@ -24,7 +25,10 @@ public final class Reconciler {
     /** The groups that do not name this node, but of which its disk may have rows. */
     private final Set<Integer> unwanted = new HashSet<>();
 
-    private final Set<Integer> seen = new HashSet<>();
+    /** Of the groups in the last map, by number. */
+    private final List<Long> identities = new ArrayList<>();
+
+    private boolean hasLookedForStrays;
 
     public Reconciler(String self, Replicas replicas, IntFunction<StateMachine> machines) {
         this.self = self;
@@ -33,11 +37,20 @@ public final class Reconciler {
     }
 
     public synchronized void follow(List<Assignment> groups, int openShards, boolean established) {
+        for (int group = 0; group < identities.size(); group++) {
+            if (group >= groups.size() || groups.get(group).identity() != identities.get(group)) {
+                abandonFrom(group);
+            }
+        }
         for (int group = 0; group < groups.size(); group++) {
             Assignment assignment = groups.get(group);
             // Founding waits for every node in the list, so one that is being replaced must be left out.
             List<String> nodes = group > openShards ? assignment.target() : assignment.everyone();
-            boolean first = seen.add(group);
+            boolean first = group == identities.size();
+            if (first) {
+                identities.add(assignment.identity());
+                replicas.identify(group, assignment.identity());
+            }
             if (established && group <= openShards) {
                 replicas.forbidFounding(group);
             }
@@ -50,6 +63,24 @@ public final class Reconciler {
             } else if (first || hosted.contains(group)) {
                 unwanted.add(group);
             }
+        }
+    }
+
+    /**
+     * Sets aside what the disk had at the start of groups that the map lacks.
+     *
+     * @param catchUp makes this follow the root group's own map, since the node's copy is only a hint
+     */
+    public void abandonStrays(Runnable catchUp) {
+        if (!hasLookedForStrays) {
+            Set<Integer> stored = replicas.stored();
+            if (stored.stream().anyMatch(this::isUnmapped)) {
+                catchUp.run();
+                synchronized (this) {
+                    stored.stream().filter(this::isUnmapped).forEach(replicas::abandon);
+                }
+            }
+            hasLookedForStrays = true;
         }
     }
 
@@ -86,6 +117,20 @@ public final class Reconciler {
         }
         store.run();
         words.forEach(Futures::await);
+    }
+
+    private synchronized boolean isUnmapped(int group) {
+        return group >= identities.size();
+    }
+
+    /** Groups are only ever added at the end, so a map that has lost one has lost all that followed it. */
+    private void abandonFrom(int first) {
+        while (identities.size() > first) {
+            identities.removeLast();
+            hosted.remove(identities.size());
+            unwanted.remove(identities.size());
+            replicas.abandon(identities.size());
+        }
     }
 
     private synchronized void retire(int group) {

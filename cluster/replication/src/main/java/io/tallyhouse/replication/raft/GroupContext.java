@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.raft;
 
+import io.tallyhouse.replication.wire.Probe;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.log.GroupLog;
@@ -12,6 +13,7 @@ import java.time.Duration;
 /** What one replica works with. */
 public record GroupContext(
         int group,
+        long identity,
         StateMachine machine,
         GroupLog log,
         Transport transport,
@@ -23,6 +25,10 @@ public record GroupContext(
         MeterRegistry metrics) {
     public Loop loop() {
         return platform.loop(group);
+    }
+
+    public Probe.Builder probe() {
+        return Probe.newBuilder().setGroup(group).setGroupIdentity(identity);
     }
 
     public Member self() {

@@ -30,6 +30,7 @@ record Eraser(
         Collection<Replica> replicas,
         BooleanSupplier isDrained,
         Path logDirectory,
+        Path abandoned,
         Duration limit,
         DiskWatch disk,
         Platform platform) {
@@ -45,9 +46,10 @@ record Eraser(
 
     private void erase() {
         try {
-            expireAside(logDirectory, List.copyOf(replicas));
+            expireAside(Disk.asideOf(logDirectory), List.copyOf(replicas));
+            abandonedGroups().forEach(group -> expireAside(group, List.copyOf(replicas)));
             for (Replica replica : replicas) {
-                expireAside(replica.rowsDirectory(), List.of(replica));
+                expireAside(Disk.asideOf(replica.rowsDirectory()), List.of(replica));
                 purgeIfDue(replica);
             }
         } finally {
@@ -80,8 +82,7 @@ record Eraser(
     }
 
     /** What was set aside may be the last copy of a command, so it stays while any of its groups lacks a replica. */
-    private void expireAside(Path original, List<Replica> owners) {
-        Path aside = Disk.asideOf(original);
+    private void expireAside(Path aside, List<Replica> owners) {
         if (Files.exists(aside)) {
             var _ = owners.stream()
                     .map(Eraser::isWhole)
@@ -94,6 +95,15 @@ record Eraser(
                                 }
                             },
                             platform.disk());
+        }
+    }
+
+    private List<Path> abandonedGroups() {
+        try {
+            return Files.exists(abandoned) ? Disk.list(abandoned) : List.of();
+        } catch (IOException problem) {
+            LOG.warn("Could not list {}, and will try again: {}", abandoned, problem.toString());
+            return List.of();
         }
     }
 

@@ -1,5 +1,11 @@
 package io.tallyhouse.replication.replica;
 
+import io.tallyhouse.replication.wire.ReplicaState;
+import io.tallyhouse.replication.log.GroupLog;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.UUID;
+import static java.util.Objects.requireNonNull;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RowStore;
@@ -13,6 +19,10 @@ import java.util.Optional;
 
 /** One group's directory. New rows are built beside the old and renamed in, so a crash leaves one or the other. */
 final class GroupDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupDirectory.class);
+    /** Begins the name of an empty file, which has no bytes that could go bad. */
+    private static final String IDENTITY = "identity-";
+
     private final Path directory;
     private final Databases databases;
     private final Path incoming;
@@ -30,6 +40,43 @@ final class GroupDirectory {
     /** The same files, with another place for an incoming copy, which {@link #open} leaves alone. */
     GroupDirectory forMending() {
         return new GroupDirectory(directory, databases, "mending");
+    }
+
+    /** Beside the directory of all groups. */
+    static Path abandoned(Path groups) {
+        return groups.resolveSibling("abandoned");
+    }
+
+    /** Makes it the directory of the group with this identity. */
+    void claim(long identity, GroupLog log) throws IOException {
+        abandonUnlessOf(identity, log);
+        if (identity != 0) {
+            Disk.createDirectories(directory);
+            Files.write(directory.resolve(IDENTITY + identity), new byte[0]);
+            Disk.sync(directory);
+        }
+    }
+
+    /** What another group of this number has left may be the last copy of its commands, so it is kept for a while. */
+    void abandonUnlessOf(long identity, GroupLog log) throws IOException {
+        if (Files.exists(directory) && !isOf(identity)) {
+            log.reset(ReplicaState.getDefaultInstance());
+            log.syncNow();
+            Path shelf = abandoned(requireNonNull(directory.getParent()));
+            Disk.createDirectories(shelf);
+            Path aside = shelf.resolve(directory.getFileName() + "-" + UUID.randomUUID());
+            Disk.rename(directory, aside);
+            Disk.sync(directory.getParent());
+            LOG.warn("The cluster no longer has the group whose rows were in {}. They are now in {}", directory, aside);
+        }
+    }
+
+    private boolean isOf(long identity) throws IOException {
+        List<String> marks = Disk.list(directory).stream()
+                .map(file -> file.getFileName().toString())
+                .filter(name -> name.startsWith(IDENTITY))
+                .toList();
+        return marks.equals(identity == 0 ? List.of() : List.of(IDENTITY + identity));
     }
 
     /** Finishes a swap that was prepared or cut short. Empty if there are no rows. */

@@ -1,5 +1,7 @@
 package io.tallyhouse.replication.replica;
 
+import io.tallyhouse.replication.wire.LeaderRequest;
+import com.google.common.primitives.Ints;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -58,10 +60,12 @@ public final class LocalReplicas implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
     private static final Duration TIDY_PERIOD = Duration.ofMillis(500);
     private static final Duration RETIRE_RETRY = Duration.ofSeconds(10);
+    private static final long NO_GROUPS_IDENTITY = -1;
 
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
     private final Map<Integer, CompletableFuture<?>> retirements = new HashMap<>();
     private final Set<Integer> haveRun = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Long> identities = new ConcurrentHashMap<>();
     private final Path directory;
     private final Transport transport;
     private final Platform platform;
@@ -108,6 +112,7 @@ public final class LocalReplicas implements AutoCloseable {
                 replicas.values(),
                 this::isDrained,
                 logDirectory(),
+                GroupDirectory.abandoned(directory.resolve("groups")),
                 settings.get(ErasureTime.LIMIT),
                 diskWatch,
                 platform);
@@ -195,6 +200,7 @@ public final class LocalReplicas implements AutoCloseable {
         if (!replicas.containsKey(group)) {
             GroupContext context = new GroupContext(
                     group,
+                    identity(group),
                     machine,
                     log.group(group),
                     transport,
@@ -221,13 +227,42 @@ public final class LocalReplicas implements AutoCloseable {
         haveRun.add(group);
     }
 
+    public void identify(int group, long identity) {
+        identities.put(group, identity);
+    }
+
+    public long identity(int group) {
+        return identities.getOrDefault(group, 0L);
+    }
+
+    public boolean isMeantBy(LeaderRequest request) {
+        return request.getGroupIdentity() == 0 || request.getGroupIdentity() == identity(request.getGroup());
+    }
+
+    public Set<Integer> stored() {
+        try {
+            return Disk.list(directory.resolve("groups")).stream()
+                    .flatMap(group -> Stream.ofNullable(Ints.tryParse(group.getFileName().toString())))
+                    .collect(Collectors.toSet());
+        } catch (IOException problem) {
+            throw Failure.UNAVAILABLE.because("cannot list the groups' directories: " + problem.getMessage(), problem);
+        }
+    }
+
+    public synchronized void abandon(int group) {
+        identify(group, NO_GROUPS_IDENTITY);
+        haveRun.remove(group);
+        retire(group);
+    }
+
     public synchronized void retire(int group) {
+        long identity = identity(group);
         Replica replica = replicas.remove(group);
         CompletableFuture<?> stopped = replica == null ? retirement(group) : replica.close();
         retirements.put(
                 group,
                 stopped.thenCompose(_ -> Disk.submit(platform.disk(), () -> {
-                            erase(group);
+                            erase(group, identity);
                             return true;
                         }))
                         .exceptionally(problem -> {
@@ -290,12 +325,14 @@ public final class LocalReplicas implements AutoCloseable {
     }
 
     /** The log forgets the group first: rows without a log rejoin safely if a crash cuts this short. */
-    private void erase(int group) throws IOException {
+    private void erase(int group, long identity) throws IOException {
+        GroupDirectory files = new GroupDirectory(directory(group), databases);
+        GroupLog records = log.group(group);
+        files.abandonUnlessOf(identity, records);
         if (Files.exists(directory(group))) {
-            GroupLog records = log.group(group);
             records.reset(ReplicaState.getDefaultInstance());
             records.syncNow();
-            new GroupDirectory(directory(group), databases).delete();
+            files.delete();
         }
     }
 

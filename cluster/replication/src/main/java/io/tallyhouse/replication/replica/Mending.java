@@ -30,8 +30,7 @@ final class Mending {
         if (ended) {
             return;
         }
-        Probe probe = Probe.newBuilder()
-                .setGroup(context.group())
+        Probe probe = context.probe()
                 .setHoldFrom(copier.holdFrom())
                 .build();
         var _ = Probes.ask(context.transport(), replica.peers(Standing.getDefaultInstance()), probe)

@@ -131,8 +131,11 @@ public final class Replica {
         if (context.log().isFailing()) {
             return failedFuture(diskIsFull());
         }
+        if (probe.getGroupIdentity() != context.identity()) {
+            return failedFuture(notOpen());
+        }
         if (probe.getRebuild()) {
-            return rebuild(probe.getResume()).thenCompose(_ -> answer(fromNode, Probe.getDefaultInstance()));
+            return rebuild(probe.getResume()).thenCompose(_ -> answer(fromNode, context.probe().build()));
         }
         return inSession(current -> {
             Standing standing = current.answer(fromNode, probe).toBuilder()

@@ -240,8 +240,7 @@ final class ReplicaSession {
             return;
         }
         answeredFounder = false;
-        Probe probe = Probe.newBuilder()
-                .setGroup(context.group())
+        Probe probe = context.probe()
                 .setMayFound(ReplicaBootstrap.mayFound(own, replica.nodes()))
                 .setHoldFrom(copier.holdFrom())
                 .setFenceTerm(raft == null ? recovery.fenceTerm() : 0)
@@ -453,8 +452,7 @@ final class ReplicaSession {
         });
         // By the next round, a busy peer may have dropped entries that follow the copy.
         if (started) {
-            Probe hold = Probe.newBuilder()
-                    .setGroup(context.group())
+            Probe hold = context.probe()
                     .setHoldFrom(copier.holdFrom())
                     .build();
             var _ = Probes.ask(context.transport(), replica.peers(standing()), hold);

@@ -27,6 +27,7 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
     static Optional<StoredReplica> open(GroupContext context, GroupDirectory files) throws IOException {
         GroupLog log = context.log();
         log.syncNow();
+        files.claim(context.identity(), log);
         Optional<RowStore> rows = Optional.empty();
         try {
             rows = files.open();

@@ -26,6 +26,7 @@ final class Forwards {
     private record Forward(String node, long startNanos, CompletableFuture<Reply> reply) {}
 
     private final int group;
+    private final Probe probe;
     private final Transport transport;
     private final Platform platform;
     private final Supplier<List<String>> nodes;
@@ -34,12 +35,13 @@ final class Forwards {
     private boolean sweeping;
 
     Forwards(
-            int group,
+            Probe probe,
             Transport transport,
             Platform platform,
             Supplier<List<String>> nodes,
             Consumer<String> onLeader) {
-        this.group = group;
+        this.group = probe.getGroup();
+        this.probe = probe;
         this.transport = transport;
         this.platform = platform;
         this.nodes = nodes;
@@ -81,7 +83,7 @@ final class Forwards {
         var _ = Probes.ask(
                         transport,
                         List.of(node),
-                        Probe.newBuilder().setGroup(group).build())
+                        probe)
                 .thenAccept(answers -> {
                     if (answers.stream().anyMatch(Standing::getLeads)) {
                         onLeader.accept(node);

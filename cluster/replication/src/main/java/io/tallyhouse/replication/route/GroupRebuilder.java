@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Finds the best copy of a stopped group, from any node, and has its holder start the group again from it. */
-record GroupRebuilder(int group, List<String> nodes, Transport transport) {
+record GroupRebuilder(Probe probe, List<String> nodes, Transport transport) {
     /** The source reads all its rows before it answers. The call fails at once if its node dies. */
     private static final Duration TIMEOUT = Duration.ofHours(1);
 
@@ -27,8 +27,7 @@ record GroupRebuilder(int group, List<String> nodes, Transport transport) {
     }
 
     CompletableFuture<Optional<RebuildPlan>> rebuild(Instant accepted, boolean resume) {
-        Probe order = Probe.newBuilder()
-                .setGroup(group)
+        Probe order = probe.toBuilder()
                 .setRebuild(true)
                 .setResume(resume)
                 .build();
@@ -53,7 +52,7 @@ record GroupRebuilder(int group, List<String> nodes, Transport transport) {
     /** A replica asks every member that it learns of, and refuses to be the source if one of them has a better copy. */
     private CompletableFuture<Hearing> hearAlso(List<String> next, List<String> askedBefore, List<Standing> answered) {
         List<String> asked = Stream.concat(askedBefore.stream(), next.stream()).toList();
-        return Probes.ask(transport, next, Probe.newBuilder().setGroup(group).build())
+        return Probes.ask(transport, next, probe)
                 .thenCompose(answers -> {
                     Hearing heard = new Hearing(
                             Stream.concat(answered.stream(), answers.stream()).toList());
@@ -73,6 +72,7 @@ record GroupRebuilder(int group, List<String> nodes, Transport transport) {
     }
 
     private RebuildPlan planFrom(Standing best, Hearing heard) {
+        int group = probe.getGroup();
         List<String> unheard = heard.silentAmong(nodes);
         if (!heard.hasMajorityOf(nodes)) {
             throw Failure.CONFLICT.because(

@@ -1,5 +1,7 @@
 package io.tallyhouse.replication.route;
 
+import io.tallyhouse.replication.wire.LeaderRequest;
+import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.wire.LogPoint;
@@ -16,6 +18,7 @@ final class LeaderRoute {
     private static final long MAX_PARKED_BYTES = 16 << 20;
     private static final int OVERHEAD_BYTES = 1024;
 
+    private final long identity;
     private final Loop loop;
     private final Forwards forwards;
     private volatile @Nullable String leader;
@@ -25,10 +28,16 @@ final class LeaderRoute {
     private List<Runnable> parked = new ArrayList<>();
     private long parkedBytes;
 
-    LeaderRoute(int group, List<String> nodes, Transport transport, Platform platform) {
+    LeaderRoute(Probe probe, List<String> nodes, Transport transport, Platform platform) {
+        this.identity = probe.getGroupIdentity();
         this.nodes = nodes;
-        this.loop = platform.loop(group);
-        this.forwards = new Forwards(group, transport, platform, () -> this.nodes, this::answeredBy);
+        this.loop = platform.loop(probe.getGroup());
+        this.forwards = new Forwards(probe, transport, platform, () -> this.nodes, this::answeredBy);
+    }
+
+    /** Names the group that is meant, if another may have had its number. */
+    LeaderRequest addressed(LeaderRequest request) {
+        return identity == 0 ? request : request.toBuilder().setGroupIdentity(identity).build();
     }
 
     Forwards forwards() {

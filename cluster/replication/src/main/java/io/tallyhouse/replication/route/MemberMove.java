@@ -60,7 +60,7 @@ final class MemberMove {
                 .thenCompose(leader -> Probes.ask(
                                 transport,
                                 nodes,
-                                Probe.newBuilder().setGroup(group).build())
+                                router.probe(group))
                         .thenCompose(answers -> advance(leader, answers)))
                 .exceptionally(_ -> PAUSE)
                 .thenAccept(pause -> platform.loop(group).schedule(this::step, pause));

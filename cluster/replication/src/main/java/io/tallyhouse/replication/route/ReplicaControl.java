@@ -46,6 +46,22 @@ public final class ReplicaControl implements Replicas {
     }
 
     @Override
+    public void identify(int group, long identity) {
+        local.identify(group, identity);
+    }
+
+    @Override
+    public void abandon(int group) {
+        router.forget(group);
+        local.abandon(group);
+    }
+
+    @Override
+    public Set<Integer> stored() {
+        return local.stored();
+    }
+
+    @Override
     public void forbidFounding(int group) {
         local.forbidFounding(group);
     }
@@ -102,12 +118,12 @@ public final class ReplicaControl implements Replicas {
 
     @Override
     public CompletableFuture<Optional<RebuildPlan>> planRebuild(int group) {
-        return new GroupRebuilder(group, router.nodes(group), transport).plan();
+        return new GroupRebuilder(router.probe(group), router.nodes(group), transport).plan();
     }
 
     @Override
     public CompletableFuture<Optional<RebuildPlan>> rebuild(int group, Instant accepted, boolean resume) {
-        return new GroupRebuilder(group, router.nodes(group), transport).rebuild(accepted, resume);
+        return new GroupRebuilder(router.probe(group), router.nodes(group), transport).rebuild(accepted, resume);
     }
 
     public void close() {
@@ -124,7 +140,7 @@ public final class ReplicaControl implements Replicas {
         return Probes.ask(
                         transport,
                         voters.stream().map(Member::getNode).toList(),
-                        Probe.newBuilder().setGroup(group).build())
+                        router.probe(group))
                 .thenApply(answers -> Attendance.of(voters, answers).isWhole()
                         && answers.stream().noneMatch(answer -> answer.getUnchecked() || answer.getDamaged()));
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.route;
 
+import io.tallyhouse.replication.wire.Probe;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -60,8 +61,16 @@ public final class Router implements Groups {
     }
 
     public void setNodes(int group, List<String> nodes) {
-        routes.computeIfAbsent(group, _ -> new LeaderRoute(group, nodes, transport, platform))
+        routes.computeIfAbsent(group, _ -> new LeaderRoute(probe(group), nodes, transport, platform))
                 .setNodes(nodes);
+    }
+
+    void forget(int group) {
+        routes.remove(group);
+    }
+
+    Probe probe(int group) {
+        return Probe.newBuilder().setGroup(group).setGroupIdentity(local.identity(group)).build();
     }
 
     /** Empty if placement has not named the group. */
@@ -112,7 +121,7 @@ public final class Router implements Groups {
             return failedFuture(Failure.UNAVAILABLE.because(
                     "this node does not yet know where group " + request.getGroup() + " is"));
         }
-        Search search = new Search(request, route);
+        Search search = new Search(route.addressed(request), route);
         search.attempt(null);
         return search.result;
     }
@@ -144,7 +153,7 @@ public final class Router implements Groups {
 
     private CompletableFuture<Reply> askLocally(LeaderRequest request) {
         RaftGroup raft = raft(request.getGroup()).orElse(null);
-        if (raft == null) {
+        if (raft == null || !local.isMeantBy(request)) {
             return completedFuture(LeaderReplies.NOT_LEADER);
         }
         return raft.leads()

@@ -33,6 +33,9 @@ public record StaleReads(Router router, LocalReplicas local, Transport transport
     public void start() {
         transport.onCall(Service.STALE_QUERY, (_, bytes) -> {
             LeaderRequest request = Messages.parse(LeaderRequest.parser(), bytes);
+            if (!local.isMeantBy(request)) {
+                throw Failure.UNAVAILABLE.because("this node's group %d is another".formatted(request.getGroup()));
+            }
             return local.withRows(
                     request.getGroup(),
                     (rows, machine) -> Disk.submit(platform.disk(), () -> answer(rows, machine, request.getQuery())));
@@ -92,7 +95,7 @@ public record StaleReads(Router router, LocalReplicas local, Transport transport
 
     private CompletableFuture<ByteString> call(String node, int group, ByteString query) {
         LeaderRequest request =
-                LeaderRequest.newBuilder().setGroup(group).setQuery(query).build();
+                LeaderRequest.newBuilder().setGroup(group).setGroupIdentity(local.identity(group)).setQuery(query).build();
         return transport.call(node, Service.STALE_QUERY, request.toByteString(), TIMEOUT);
     }
 
