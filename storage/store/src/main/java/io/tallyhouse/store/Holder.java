@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import io.tallyhouse.store.repair.VouchedGeneration;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -58,6 +59,7 @@ final class Holder {
     private final Jobs jobs = new Jobs();
     private final StoreRecovery recovery;
     private final StoreIdentity identity;
+    private final Runnable owedGeneration;
     private final AbsenceRecords absences;
     private final Reporter reporter;
     private final StoreDisk disk;
@@ -91,6 +93,7 @@ final class Holder {
         PartnerPoller poller = new PartnerPoller(disk, coordinator, settings.get(StoreSettings.ABSENCE));
         identity = new StoreIdentity(disk.index(), coordinator.peers(), holdings, poller);
         recovery = new StoreRecovery(disk, coordinator, acceptor, holdings, poller, identity);
+        owedGeneration = () -> new VouchedGeneration(disk, coordinator).beginIfOwed(poller);
         RateLimiter movedRows = RateLimiter.create(settings.get(StoreSettings.MOVE_RATE));
         Repairer repairer = new Repairer(disk, coordinator, holdings, movedRows);
         arrivals = new Arrivals(
@@ -227,6 +230,7 @@ final class Holder {
 
     void vouch() {
         recovery.vouch();
+        owedGeneration.run();
         absences.waiveTheSilent();
     }
 
@@ -255,6 +259,7 @@ final class Holder {
         jobs.repeat("recovery", RECOVERY_PAUSE, recovery::catchUp);
         onceCaughtUp("identity", PartnerPoller.PAUSE, identity::checkCurrentPartners);
         onceCaughtUp("words", PartnerPoller.PAUSE, recovery::learnOfWords);
+        onceCaughtUp("generation", RECOVERY_PAUSE, owedGeneration::run);
         onceCaughtUp("absences", RECOVERY_PAUSE, absences::advance);
         onceCaughtUp("settle", RECOVERY_PAUSE, absences::settle);
     }

@@ -41,6 +41,7 @@ public final class Reporter {
     private final DiskSpace space;
     private final Supplier<BucketTitle> bucketTitle;
     private final String bucketPlace;
+    private final String directory;
     private final String self;
     private volatile Stop stop = Stop.getDefaultInstance();
 
@@ -55,6 +56,7 @@ public final class Reporter {
         this.space = disk.space();
         this.bucketTitle = bucketTitle;
         this.bucketPlace = bucketPlace;
+        this.directory = bucketPlace.isEmpty() ? "" : disk.identity();
         this.index = disk.index();
         this.health = disk.health();
         this.coordinator = coordinator;
@@ -86,7 +88,7 @@ public final class Reporter {
                 .setWaiting(recovery.waiting().isPresent())
                 .setNewestWriteMs(state.getNewestWriteMs())
                 .setBucketTitle(title)
-                .setBucketPlace(bucketPlace)
+                .setBucketPlace(bucketPlace).setDirectory(directory)
                 .setHasMovedObjects(state.getMovedBytes() > 0)
                 .setNearlyFull(space.isNearlyFull())
                 .setHasVoted(state.getVotes() > 0);

@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import io.tallyhouse.store.repair.VouchedGeneration;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.TableId;
@@ -129,6 +130,8 @@ record Requests(
                 absences.waiveTheSilent();
                 yield CompletableFuture.completedFuture(DONE);
             }
+            case NEXT_GENERATION ->
+                new VouchedGeneration(disk, coordinator).enter(request.getNextGeneration()).thenApply(_ -> DONE);
             case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the store request");
         };
     }

@@ -280,6 +280,54 @@ class LastCopyTest extends ThreeNodeTest {
     }
 
     @Test
+    void norDoesItDeleteWhatTheVouchedDisksHaveKept() throws IOException {
+        StoredObject undeleted = cluster.put("a", "undeleted", bytes(2, SMALL));
+        cluster.awaitRepaired();
+        cluster.keepNobodyOut();
+        List.of("b", "c").forEach(cluster::stop);
+        Path old = cluster.backUp("b");
+        cluster.start("b");
+        deleteAll("a", List.of(undeleted));
+        cluster.stop("a");
+        cluster.powerOff("b");
+        cluster.powerOff("c");
+        cluster.restore("b", old);
+        List.of("b", "c").forEach(node -> cluster.restartWith(node, StoreSettings.REQUEST_TIMEOUT, 1_000));
+        List.of("b", "c").forEach(node -> cluster.awaitStoppage(node, Cause.WITNESSES_SILENT, List.of("a"), List.of("b", "c")));
+        List.of("b", "c").forEach(node -> cluster.service(node).vouch());
+        cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 60_000);
+        assertThat(cluster.via(CLIENT).stat("undeleted")).contains(undeleted);
+
+        cluster.stop("c");
+        cluster.start("a");
+
+        assertThat(cluster.via(CLIENT).stat("undeleted")).contains(undeleted);
+        cluster.start("c");
+        cluster.awaitRepaired();
+        assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
+    }
+
+    @Test
+    void aTrueVouchUndoesNeitherADeleteNorAWriteThatItsDiskHadMissed() throws IOException {
+        StoredObject deleted = cluster.put("a", "deleted", bytes(2, SMALL));
+        StoredObject replaced = cluster.put("a", "replaced", bytes(3, SMALL));
+        cluster.awaitRepaired();
+        cluster.keepNobodyOut();
+        cluster.powerOff("b");
+        deleteAll("a", List.of(deleted, replaced));
+        StoredObject replacement = cluster.put("a", "replaced", bytes(4, SMALL));
+        cluster.stop("a");
+        cluster.start("b");
+
+        cluster.service("b").vouch();
+
+        assertThat(cluster.via("b").list("", "", 10)).containsExactly(replacement);
+        cluster.start("a");
+        cluster.awaitRepaired();
+        assertThat(cluster.via("a").list("", "", 10)).containsExactly(replacement);
+    }
+
+    @Test
     void theObjectsOfAMissingPackAreFetchedWithoutWaitingForTheScrub() throws IOException {
         StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
         cluster.awaitRepaired();

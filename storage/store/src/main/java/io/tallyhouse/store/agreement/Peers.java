@@ -152,7 +152,7 @@ public final class Peers {
     // A commit's look-up must not queue behind anything large, and nor must small writes that a relay sends together.
     private static Service serviceFor(Request request) {
         return switch (request.getKindCase()) {
-            case LOOKUP, REFILL, FENCE, ROLL_CALL, REBUILD -> Service.STORE_CONTROL;
+            case LOOKUP, REFILL, FENCE, ROLL_CALL, REBUILD, NEXT_GENERATION -> Service.STORE_CONTROL;
             case PREPARE -> request.getPrepare().getKeysCount() == 1 ? Service.STORE_CONTROL : Service.STORE_DATA;
             case ACCEPT, OFFER ->
                 request.getSerializedSize() / Math.max(1, request.getAccept().getBallotsCount()) <= SMALL_WRITE_BYTES

@@ -183,13 +183,29 @@ public final class BucketOwnership {
     private BucketTitle titleHere(String partner, Report report) {
         String its = report.getBucketPlace();
         String own = duties.bucket().address().toString();
-        if (its.isEmpty() || its.equals(own)) {
-            return report.getBucketTitle();
+        if (!its.isEmpty() && !its.equals(own)) {
+            if (loggedPlaces.add(its)) {
+                LOG.warn("Node {} uses {}, but this node {}: correct {}", partner, its, own, StoreSettings.BUCKET.key());
+            }
+            return BucketTitle.UNPROVEN;
         }
-        if (loggedPlaces.add(its)) {
-            LOG.warn("Node {} uses {}, but this node {}: correct {}", partner, its, own, StoreSettings.BUCKET.key());
+        BucketTitle claimed = report.getBucketTitle();
+        if ((claimed == BucketTitle.OWNER || claimed == BucketTitle.MARKED) && !hasMarkHere(partner, report)) {
+            if (loggedPlaces.add(partner)) {
+                LOG.warn("The mark of node {} is not in {} as this node finds it. If that lasts, compare their {}", partner, own, StoreSettings.BUCKET_ENDPOINT.key());
+            }
+            return BucketTitle.UNPROVEN;
         }
-        return BucketTitle.UNPROVEN;
+        return claimed;
+    }
+
+    /** One name may lead to two servers, and two to one. Release 0.6.0 does not say which mark is its own. */
+    private boolean hasMarkHere(String partner, Report report) {
+        return duties.bucket()
+                .readMark(MARKS + partner)
+                .map(Mark::parse)
+                .filter(found -> report.getDirectory().isEmpty() || found.directory().equals(report.getDirectory()))
+                .isPresent();
     }
 
     /** Release 0.4.0 left files but no marks. */

@@ -1,5 +1,6 @@
 package io.tallyhouse.store.repair;
 
+import io.tallyhouse.model.Failure;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.Futures;
@@ -68,6 +69,9 @@ record MissedRebuild(StoreDisk disk, Coordinator coordinator, Holdings holdings,
             Map<String, Report> well,
             long generation) {
         List<String> others = holders.all().stream().filter(well::containsKey).toList();
+        if (others.isEmpty() && holders.all().size() > 1) {
+            throw Failure.UNAVAILABLE.because("none of %s can say what a rebuild has kept".formatted(holders.all()));
+        }
         PeerReplies replies = coordinator
                 .peers()
                 .askAll(others, StoreRecovery.inspect(placement, Lists.transform(rows, Map.Entry::getKey)));

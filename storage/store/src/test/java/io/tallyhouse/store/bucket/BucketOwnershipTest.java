@@ -1,5 +1,7 @@
 package io.tallyhouse.store.bucket;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static com.google.common.io.BaseEncoding.base64;
 import static io.tallyhouse.store.StoreCluster.CLIENT;
 import static io.tallyhouse.store.StoreCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,6 +128,25 @@ class BucketOwnershipTest extends BucketCase {
         set(StoreSettings.BUCKET, "s3://bucket/trial/");
         cluster.restart("c");
         awaitOwners();
+    }
+
+    @Test
+    void norDoThoseThatOwnTheSamePrefixOnAnotherServer() throws IOException {
+        cluster.startAll();
+        awaitOwners();
+        try (LoopbackBucket originals = new LoopbackBucket()) {
+            Blob mark = new Blob(ByteString.EMPTY, Map.of("key", base64().encode("another-directory 7".getBytes(UTF_8))));
+            cluster.holders.forEach(node -> originals.put("cold/ours/owners/" + node, mark));
+            set(StoreSettings.BUCKET_ENDPOINT, originals.endpoint());
+
+            cluster.restart("c");
+            cluster.awaitCaughtUp("c");
+
+            staysSo(() -> {
+                assertThat(cluster.metric("c", "store.bucket.owned")).isZero();
+                assertThat(originals.get("cold/ours/owners/c")).isEqualTo(mark);
+            });
+        }
     }
 
     @Test

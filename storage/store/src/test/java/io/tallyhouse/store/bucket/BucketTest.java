@@ -95,8 +95,12 @@ class BucketTest extends BucketCase {
     @Test
     void aHolderThatDoesNotSeeTheCopyKeepsItsOwn() throws IOException {
         cluster.startAll();
-        // A mover with another prefix would own nothing, and so move nothing. Endpoints are not compared.
+        awaitOwners();
         try (LoopbackBucket another = new LoopbackBucket()) {
+            // As on a server to which the prefix was copied. Without these, the mover would own and move nothing.
+            for (String node : List.of("a", "b", "c")) {
+                another.put("cold/ours/owners/" + node, bucket.get("cold/ours/owners/" + node));
+            }
             set(StoreSettings.BUCKET_ENDPOINT, another.endpoint());
             cluster.restart(moverOf("k"));
             cluster.awaitRepaired();
