@@ -63,6 +63,7 @@ public final class BackupPruning {
             Optional<Backup> lastAccess = unfinishedWithLastAccess(all).filter(_ -> !kept.isEmpty());
             List<Backup> removed =
                     all.stream().filter(backup -> !kept.containsKey(backup)).toList();
+            requireSoundSuccessors(all, kept);
             for (Backup backup : removed) {
                 requireLock.run();
                 if (lastAccess.equals(Optional.of(backup))) {
@@ -86,6 +87,25 @@ public final class BackupPruning {
             }
             partlyNeeded.forEach(shard -> rewrite(shard, kept, requireLock));
             return new Result(names(kept.keySet()), names(removed), freedBytes.sum());
+        }
+    }
+
+    /** The backup that follows those which go may have their rows only in files that nothing has read since they were copied. */
+    private void requireSoundSuccessors(List<Backup> all, Map<Backup, BackupManifest> kept) {
+        Verification verification = new Verification(repository, progress);
+        Backup oldestToGo = null;
+        for (Backup backup : all) {
+            BackupManifest manifest = kept.get(backup);
+            if (manifest != null && oldestToGo != null) {
+                Backup earlier = oldestToGo;
+                backup.refusingDamage(() -> {
+                    verification.requireNewSince(earlier, backup, manifest);
+                    return true;
+                });
+                oldestToGo = null;
+            } else if (manifest == null && oldestToGo == null && backup.isFinished()) {
+                oldestToGo = backup;
+            }
         }
     }
 
@@ -157,7 +177,7 @@ public final class BackupPruning {
         progress.finished(1);
     }
 
-    private static List<NeededPack> neededPacks(int shard, ShardPacks packs, Map<Backup, BackupManifest> kept) {
+    private List<NeededPack> neededPacks(int shard, ShardPacks packs, Map<Backup, BackupManifest> kept) {
         Set<ObjectVersion> needed = needed(shard, packs, kept);
         return packs.all().stream()
                 .map(pack -> new NeededPack(
@@ -169,14 +189,23 @@ public final class BackupPruning {
                 .toList();
     }
 
-    private static Set<ObjectVersion> needed(int shard, ShardPacks packs, Map<Backup, BackupManifest> kept) {
+    private Set<ObjectVersion> needed(int shard, ShardPacks packs, Map<Backup, BackupManifest> kept) {
         Set<ObjectVersion> needed = new HashSet<>();
+        Map<Integer, ShardPacks> others = new HashMap<>();
         kept.forEach((backup, manifest) -> backup.refusingDamage(() -> {
             manifest.getShardsList().stream()
-                    .filter(saved -> Repository.familyOf(saved) == shard)
-                    .flatMap(saved -> backup.copiedObjects(manifest, saved))
-                    .forEach(version -> needed.add(
-                            ObjectParts.version(packs.require(version).object())));
+                    .filter(saved -> Repository.familyOf(saved) == shard || (saved.getNumber() == shard && packs.hasFiles()))
+                    .forEach(saved -> {
+                        int other = saved.getNumber() == shard ? Repository.familyOf(saved) : saved.getNumber();
+                        backup.copiedObjects(manifest, saved).forEach(version -> {
+                            // See Repository.packsFor.
+                            if (other == shard || packs.find(version).isPresent()) {
+                                needed.add(ObjectParts.version(packs.require(version).object()));
+                            } else {
+                                others.computeIfAbsent(other, repository::packs).require(version);
+                            }
+                        });
+                    });
             return true;
         }));
         return needed;

@@ -1,5 +1,10 @@
 package io.tallyhouse.backup;
 
+import io.tallyhouse.model.upgrade.Level;
+import io.tallyhouse.model.store.ObjectVersion;
+import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -114,10 +119,17 @@ public final class ClusterRestore {
             throw Failure.INVALID.because(NOT_EMPTY);
         }
         backup.requireReadableBy(target.getRules());
-        new Verification(repository, progress).require(backup, manifest);
+        Set<ObjectVersion> damaged = ConcurrentHashMap.newKeySet();
+        new Verification(repository, progress).require(backup, manifest, (object, damage) -> {
+            damaged.add(ObjectParts.version(object));
+            progress.say("The file %s is left out, since %s. An earlier backup may have its rows".formatted(object.getKey(), damage.getMessage()));
+        });
         BackupSummary.losses(manifest).ifPresent(losses -> progress.say("The backup is sound, but " + losses));
-        Backup newest = newestWithAccess();
-        List<TenantAccess> tenants = latestAccess(newest);
+        AccessRecords records = new AccessRecords(repository, backup, progress);
+        Backup newest = records.newest();
+        List<TenantAccess> tenants = latestAccess(newest).stream()
+                .map(tenant -> records.enforceableAt(Level.ofRules(target.getRules()), tenant))
+                .toList();
 
         StepReply begun = cluster.take(step(ClusterSteps.newId())
                 .setBeginRestore(StepRequest.BeginRestore.newBuilder()
@@ -134,7 +146,7 @@ public final class ClusterRestore {
                 manifest,
                 begun.getShardsList().stream()
                         .map(empty -> saved.getOrDefault(empty.getNumber(), empty))
-                        .toList());
+                        .toList(), damaged);
         restoreAccess(id, tenants, suspend);
         return new Filled(
                 id,
@@ -144,24 +156,18 @@ public final class ClusterRestore {
                         newest.moment().toString(),
                         tenants.stream().filter(tenant -> !tenant.getDeleted()).count(),
                         suspend,
-                        BackupSummary.objects(manifest),
+                        BackupSummary.objects(manifest) - damaged.size(),
                         manifest.getObjectBytes()),
                 false);
     }
 
     /** Objects go first, so a shard that has its rows needs nothing more from a later run. */
-    private void fill(long id, BackupManifest manifest, List<SavedShard> shards) {
+    private void fill(long id, BackupManifest manifest, List<SavedShard> shards, Set<ObjectVersion> damaged) {
         progress.begin(
                 "Restoring", shards.stream().mapToLong(SavedShard::getObjects).sum(), "objects");
         ObjectReturn objects = new ObjectReturn(cluster, progress);
         SideBySide.forEach(
-                shards.stream()
-                        .flatMap(shard ->
-                                repository
-                                        .packsFor(shard)
-                                        .locate(backup.copiedObjects(manifest, shard))
-                                        .entrySet()
-                                        .stream()),
+                new NeededPacks(repository, backup, manifest).of(shards, _ -> Predicate.not(damaged::contains)),
                 ObjectReturn.PACKS_AT_ONCE,
                 needed -> objects.sendMissing(needed.getKey(), needed.getValue()));
         progress.begin("Filling", shards.size(), "shards");
@@ -208,22 +214,6 @@ public final class ClusterRestore {
         return backup.access().stream()
                 .map(then -> then.getDeleted() ? then : latest.getOrDefault(then.getTenant(), then))
                 .toList();
-    }
-
-    /** Even an unfinished backup knows of revocations, since it saves them first. */
-    private Backup newestWithAccess() {
-        for (Backup later : repository.backups().reversed()) {
-            try {
-                if (later.name().compareTo(backup.name()) > 0 && (later.hasAccess() || later.isFinished())) {
-                    later.access();
-                    return later;
-                }
-            } catch (DamagedBackupException damage) {
-                progress.say("Revocations that only backup %s records are lost, since %s"
-                        .formatted(later.name(), damage.getMessage()));
-            }
-        }
-        return backup;
     }
 
     private static StepRequest.Builder step(long id) {

@@ -1,5 +1,7 @@
 package io.tallyhouse.backup;
 
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.home.Keyring;
 import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.backup.repository.ShardPacks;
@@ -39,7 +41,6 @@ import java.util.stream.Stream;
 /** Brings one tenant or one table of a backup into a serving cluster, as a new tenant or table beside what is there. */
 public record PartialRestore(ClusterSteps cluster, Repository repository, Backup backup, CopyProgress progress) {
     private static final int TABLES_AT_ONCE = 4;
-    private static final Set<Failure> REFUSED_CREDENTIAL = Set.of(Failure.CONFLICT, Failure.INVALID, Failure.TOO_LARGE);
 
     public sealed interface Result {
         /** The keys of the files that were left out, since the cluster had lost them or their deletes before the backup. */
@@ -78,7 +79,7 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
             progress.begin("Restoring", 1, "table");
             namespacesOf(newName).forEach(levels -> tables.createNamespace(levels, Map.of()));
             TableId copy =
-                    tables.copy(source, newName, repository.packs(source.id().shard()));
+                    tables.copy(source, newName, repository.packsFor(backup.manifest(), source.id().shard()));
             return new TableResult(backup.name(), backup.moment().toString(), owner.getTenant(), copy.toString(), lost);
         });
     }
@@ -143,7 +144,7 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
         tables.stream()
                 .collect(Collectors.groupingBy(table -> table.id().shard()))
                 .forEach((shard, some) -> {
-                    ShardPacks packs = repository.packs(shard);
+                    ShardPacks packs = repository.packsFor(backup.manifest(), shard);
                     SideBySide.forEach(some.stream(), TABLES_AT_ONCE, table -> {
                         TableName name = table.head().getName();
                         copies.copy(table, taken.add(name) ? name : NameRepairs.aside(name, table.id()), packs);
@@ -158,47 +159,21 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
     }
 
     private List<TenantCredentials> copyCredentials(SavedTenant saved, TenantCredentials first) {
-        Access access = cluster.admin().access(first.name());
-        List<CredentialRow> others = saved.access().getKeyring().getCredentialsList().stream()
-                .filter(credential -> !credential.getName().equals(Client.FIRST))
-                .toList();
-        List<TenantCredentials> made = new ArrayList<>();
-        if (others.size() < KeyringRows.MAX_CREDENTIALS) {
-            made.add(first);
-        } else {
-            access.revoke(Client.FIRST);
+        Keyring newest = new AccessRecords(repository, backup, progress).lastOf(saved.account().id()).getKeyring();
+        if (newest.getSuspension().getSuspended()) {
+            cluster.admin().suspend(first.name());
+            progress.say("Tenant %s is suspended, as its original was".formatted(first.name()));
         }
-        others.forEach(credential -> copy(credential, access).ifPresent(made::add));
-        return made;
+        return new CredentialCopy(cluster.admin().access(first.name()), provider -> stillTrusts(saved.account(), provider), progress)
+                .copy(saved.access().getKeyring(), newest, first);
     }
 
-    /** A name or a grant that an earlier release accepted may be refused now, and that must not cost the tenant its data. */
-    private Optional<TenantCredentials> copy(CredentialRow credential, Access access) {
-        try {
-            if (credential.hasTrust()) {
-                ProviderTrust trust = credential.getTrust();
-                var _ = access.trust(
-                        credential.getName(),
-                        new Access.Provider(
-                                trust.getIssuer(),
-                                trust.getAudience(),
-                                trust.getGroupsList().stream()
-                                        .collect(
-                                                Collectors.toMap(ProviderTrust.Group::getName, Keyrings::privileges))));
-                return Optional.empty();
-            }
-            return Optional.of(access.create(
-                    credential.getName(),
-                    TenantRole.named(credential.getRole()),
-                    credential.getExpiresAtMs(),
-                    credential.getGrantsList().toArray(String[]::new)));
-        } catch (RequestException refusal) {
-            if (!REFUSED_CREDENTIAL.contains(refusal.failure())) {
-                throw refusal;
-            }
-            progress.say("The credential %s was left out: %s".formatted(credential.getName(), refusal.getMessage()));
-            return Optional.empty();
-        }
+    /** A namesake, or a tenant of another cluster, proves nothing. */
+    private boolean stillTrusts(TenantAccount original, Access.Provider provider) {
+        return cluster.describe().getClusterId().equals(repository.clusterId())
+                && cluster.admin().tenant(original.name()).filter(found -> found.state().equals("active")).isPresent()
+                && cluster.admin().access(original.name()).credentials().stream()
+                        .anyMatch(live -> provider.equals(live.trust()) && live.clientId().equals(Client.id(original, live.credential())));
     }
 
     private void abandon(String tenant) {

@@ -1,5 +1,11 @@
 package io.tallyhouse.backup;
 
+import io.tallyhouse.backup.wire.SavedObject;
+import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.backup.repository.DamagedBackupException;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.ObjectPack;
 import io.tallyhouse.backup.repository.Repository;
@@ -24,17 +30,49 @@ public final class Verification {
     }
 
     public BackupSummary judge(Backup backup) {
-        return BackupSummary.of(backup, "verified", manifest -> require(backup, manifest));
+        return BackupSummary.of(backup, "verified", manifest -> require(backup, manifest, (_, damage) -> { throw damage; }));
     }
 
-    /** Throws {@link io.tallyhouse.backup.repository.DamagedBackupException} at the first damage. */
-    void require(Backup backup, BackupManifest manifest) {
+    /**
+     * Throws at the first damage.
+     *
+     * @param damagedInBucket is told of it instead if it is in an object that the bucket copied
+     */
+    void require(Backup backup, BackupManifest manifest, BiConsumer<SavedObject, DamagedBackupException> damagedInBucket) {
         progress.begin("Verifying", BackupSummary.objects(manifest), "objects");
         SideBySide.forEach(readsOfOwnFiles(backup, manifest), FILES_AT_ONCE, Runnable::run);
+        SideBySide.forEach(new NeededPacks(repository, backup, manifest).all(), FILES_AT_ONCE, needed -> {
+            try {
+                read(needed.getKey());
+            } catch (DamagedBackupException damage) {
+                if (!needed.getKey().wasCopiedByBucket()) {
+                    throw damage;
+                }
+                damagedInBucket.accept(needed.getValue().getFirst(), damage);
+            }
+            progress.finished(needed.getValue().size());
+        });
+    }
+
+    /** Reads the objects that an earlier backup lacks. Giving that one up can lose nothing else. */
+    void requireNewSince(Backup earlier, Backup backup, BackupManifest manifest) {
+        progress.say("Verifying what backup %s has in place of backup %s".formatted(backup.name(), earlier.name()));
         SideBySide.forEach(
-                manifest.getShardsList().stream().flatMap(shard -> reads(backup, manifest, shard)),
+                new NeededPacks(repository, backup, manifest)
+                        .of(manifest.getShardsList(), family -> Predicate.not(objectsOf(earlier, family)::contains)),
                 FILES_AT_ONCE,
-                Runnable::run);
+                needed -> read(needed.getKey()));
+    }
+
+    private static Set<ObjectVersion> objectsOf(Backup backup, int family) {
+        try {
+            return backup.manifest().getShardsList().stream()
+                    .filter(shard -> Repository.familyOf(shard) == family)
+                    .flatMap(backup::objects)
+                    .collect(Collectors.toSet());
+        } catch (DamagedBackupException _) {
+            return Set.of();
+        }
     }
 
     /** Without the lists of objects, which whoever looks for those reads anyway. */
@@ -46,17 +84,11 @@ public final class Verification {
                                 .<Runnable>mapToObj(file -> () -> backup.rows(shard.getNumber(), file))));
     }
 
-    private Stream<Runnable> reads(Backup backup, BackupManifest manifest, SavedShard shard) {
-        return repository.packsFor(shard).locate(backup.copiedObjects(manifest, shard)).entrySet().stream()
-                .map(needed -> () -> read(needed.getKey(), needed.getValue().size()));
-    }
-
-    private void read(ObjectPack pack, int neededObjects) {
+    private void read(ObjectPack pack) {
         if (!soundPacks.contains(pack.name())) {
             IntStream.range(0, pack.partCount())
                     .forEach(part -> progress.awaitTurn(pack.part(part).size()));
             soundPacks.add(pack.name());
         }
-        progress.finished(neededObjects);
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.backup;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,6 +97,51 @@ class BackupPruningTest {
                         .keep(1, Instant.ofEpochSecond(10))
                         .kept())
                 .containsExactly(ahead, recent, newest);
+    }
+
+    @Test
+    void theLastSoundBackupStaysWhileTheNextHasADamagedPack() {
+        SavedObject shared = pack(1, "shared");
+        backUp(List.of(shared, pack(1, "small")));
+        SavedObject merged = pack(1, "merged");
+        backUp(List.of(shared, merged));
+        String file = repository.packs(1).require(ObjectParts.version(merged)).pack().name() + ".0";
+        storage.put(file, "MERGED".getBytes(UTF_8));
+        Set<String> before = Set.copyOf(storage.list("packs/").keySet());
+
+        assertThatThrownBy(this::prune).hasMessageContainingAll("is damaged", file);
+
+        assertThat(repository.backups()).hasSize(2).allMatch(Backup::isFinished);
+        assertThat(storage.list("packs/").keySet()).isEqualTo(before);
+    }
+
+    @Test
+    void aPruneReadsNoPackThatTheRemovedBackupHadToo() {
+        SavedObject shared = pack(1, "shared");
+        backUp(List.of(shared));
+        backUp(List.of(shared));
+        storage.put(repository.packs(1).all().getFirst().name() + ".0", "SHARED".getBytes(UTF_8));
+
+        assertThat(prune()).hasSize(1);
+    }
+
+    /** Release 0.5.0's command knows no families. */
+    @Test
+    void aSplitShardsObjectsAreAlsoFoundAndKeptUnderItsOwnNumber() {
+        Backup backup = repository.newBackup(Instant.EPOCH, List.of());
+        backup.writeObjects(1, 0, List.of(pack(1, "stayed")));
+        backup.writeObjects(2, 0, List.of(pack(2, "moved", "dead")));
+        backup.writeAccess(List.of(), Instant.EPOCH);
+        BackupManifest.Builder manifest = BackupManifest.newBuilder();
+        manifest.addShardsBuilder().setNumber(1).setObjectFiles(1);
+        manifest.addShardsBuilder().setNumber(2).setObjectFiles(1).getOriginBuilder().setFamily(1);
+        backup.finish(manifest.build());
+
+        assertThat(prune()).containsExactly(backup.name());
+
+        assertThat(new Verification(repository, new CopyProgress(1 << 30, _ -> {})).judge(backup).state())
+                .isEqualTo("verified");
+        assertThat(repository.packs(2).all()).map(pack -> pack.part(0).toStringUtf8()).containsExactly("moved");
     }
 
     @ParameterizedTest
@@ -199,7 +245,7 @@ class BackupPruningTest {
     }
 
     private void backUp(List<SavedObject> objects) {
-        Backup backup = repository.newBackup(Instant.EPOCH, List.of());
+        Backup backup = repository.newBackup(Instant.EPOCH, repository.backups());
         backup.writeObjects(1, 0, objects);
         backup.writeAccess(List.of(), Instant.EPOCH);
         BackupManifest.Builder manifest = BackupManifest.newBuilder();

@@ -61,12 +61,7 @@ final class PackSteps {
                     .get()
                     .beside(pack.getPlace());
             PackWriter writer = PackWriter.into(place, pack.getBackup(), family);
-            boolean copied =
-                    ObjectParts.totalBytes(saved) > ObjectParts.PART_BYTES && tryToCopy(saved.getFirst(), writer);
-            if (!copied) {
-                carry(saved, writer);
-            }
-            return StepReply.newBuilder().setCopiedByBucket(copied).build();
+            return StepReply.newBuilder().setCopiedByBucket(writeInTurn(saved, writer)).build();
         } catch (RequestException | UncheckedIOException failed) {
             return StepReply.newBuilder()
                     .setUnwrittenBecause(String.valueOf(failed.getMessage()))
@@ -87,10 +82,15 @@ final class PackSteps {
         }
     }
 
-    private void carry(List<SavedObject> saved, PackWriter writer) {
+    /** Returns whether the bucket has copied it. */
+    private boolean writeInTurn(List<SavedObject> saved, PackWriter writer) {
         room.acquireUninterruptibly();
         try {
+            if (ObjectParts.totalBytes(saved) > ObjectParts.PART_BYTES && tryToCopy(saved.getFirst(), writer)) {
+                return true;
+            }
             writer.write(saved, part -> objects.partOfPack(saved, part));
+            return false;
         } finally {
             room.release();
         }

@@ -1,5 +1,6 @@
 package io.tallyhouse.backup.node;
 
+import io.tallyhouse.catalog.protocol.tables.Share;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.ClusterRestore;
 import io.tallyhouse.backup.SideBySide;
@@ -27,7 +28,7 @@ import java.util.stream.Gatherers;
  * says whether a restore is under way, and no tenant can be made in the middle of one.
  */
 record RestoreSteps(
-        Groups groups, Supplier<List<Integer>> shards, ClusterAdmin admin, MappedSplits splits, AuditLog log) {
+        Groups groups, Supplier<List<Integer>> shards, IntFunction<Share> shares, ClusterAdmin admin, MappedSplits splits, AuditLog log) {
     private static final int SHARDS_AT_ONCE = 32;
 
     void describe(StepReply.Builder reply) {
@@ -102,11 +103,22 @@ record RestoreSteps(
                 shards.get().stream().filter(shard -> shard != HomeShards.REGISTRY),
                 SHARDS_AT_ONCE,
                 shard -> new GroupImport(groups, shard, id).serve());
+        splits.restoreIfNone(this::splitsInRows);
         new GroupImport(groups, HomeShards.REGISTRY, id).serve(report);
         log.aroundOperator(new AuditLog.Act("restore-from-backup", backup, ""), () -> {
             new HomeBackups(groups).askForReview();
             return true;
         });
+    }
+
+    /** Release 0.5.0's command does not pass a backup's splits on. */
+    private ShardSplits splitsInRows() {
+        return new ShardSplits(shards.get().stream()
+                .filter(shard -> shard != HomeShards.REGISTRY)
+                .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, shares::apply))
+                .filter(Share::hasOrigin)
+                .map(share -> share.getOrigin().toBuilder().clearStage().build())
+                .toList());
     }
 
     boolean wasOpened() {

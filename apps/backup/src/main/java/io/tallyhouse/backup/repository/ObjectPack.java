@@ -74,6 +74,11 @@ public final class ObjectPack {
         return content;
     }
 
+    /** Release 0.6.0 had the bucket copy such a pack unread, so its damage may be the cluster's own. */
+    public boolean wasCopiedByBucket() {
+        return index.getFramed();
+    }
+
     /** Some of the objects of a pack that has one part, end to end. */
     public ByteString bytesOf(List<SavedObject> chosen) {
         Map<SavedObject, ByteString> all = ObjectParts.split(objects(), part(0));

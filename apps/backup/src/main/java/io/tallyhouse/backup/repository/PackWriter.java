@@ -1,5 +1,6 @@
 package io.tallyhouse.backup.repository;
 
+import java.util.zip.CRC32C;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.wire.PackIndex;
 import io.tallyhouse.backup.wire.SavedObject;
@@ -34,7 +35,7 @@ public final class PackWriter {
         ObjectPack.write(new SealedFiles(place), ShardPacks.newName(family), objects, parts);
     }
 
-    /** Has the server copy the store's blocks of an object. Returns whether that has made a pack. */
+    /** Has the server copy the store's blocks of an object. Returns whether that has made a pack, which it has only if the copy is sound. */
     public boolean copy(SavedObject object, String url) {
         long bytes = Blocks.framedSize(object.getSize());
         if (bytes > MOST_COPIED_BYTES) {
@@ -43,16 +44,26 @@ public final class PackWriter {
         String name = ShardPacks.newName(family);
         String file = ObjectPack.fileOf(name, 0);
         place.copy(url, file, bytes);
-        if (place.find(file).filter(copy -> copy.sizeBytes() == bytes).isEmpty()) {
+        SealedFiles files = new SealedFiles(place);
+        PackIndex index = PackIndex.newBuilder().addObjects(object).setFramed(true).build();
+        if (place.find(file).filter(copy -> copy.sizeBytes() == bytes).isEmpty()
+                || !holds(new ObjectPack(files, name, index), object)) {
+            place.delete(file);
             return false;
         }
-        new SealedFiles(place)
-                .write(
-                        name + ObjectPack.INDEX,
-                        PackIndex.newBuilder()
-                                .addObjects(object)
-                                .setFramed(true)
-                                .build());
+        files.write(name + ObjectPack.INDEX, index);
         return true;
+    }
+
+    private static boolean holds(ObjectPack pack, SavedObject object) {
+        CRC32C whole = new CRC32C();
+        try {
+            for (int part = 0; part < pack.partCount(); part++) {
+                pack.part(part).asReadOnlyByteBufferList().forEach(whole::update);
+            }
+        } catch (DamagedBackupException _) {
+            return false;
+        }
+        return (int) whole.getValue() == object.getCrc32C();
     }
 }

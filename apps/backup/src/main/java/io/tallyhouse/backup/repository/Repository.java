@@ -1,5 +1,8 @@
 package io.tallyhouse.backup.repository;
 
+import io.tallyhouse.backup.wire.BackupManifest;
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.google.common.collect.Comparators;
 import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.model.Failure;
@@ -124,7 +127,7 @@ public final class Repository {
 
     /** Reads the index of each of the shard's packs. */
     public ShardPacks packs(int shard) {
-        return new ShardPacks(storage, shard);
+        return new ShardPacks(storage, shard, Set.of());
     }
 
     public List<Integer> shardsWithPacks() {
@@ -143,8 +146,10 @@ public final class Repository {
                 .distinct();
     }
 
-    public ShardPacks packsFor(SavedShard shard) {
-        return packs(familyOf(shard));
+    /** The packs in which a backup has a family's objects. Release 0.5.0's command files them under each shard's own number. */
+    public ShardPacks packsFor(BackupManifest manifest, int family) {
+        return new ShardPacks(storage, family, manifest.getShardsList().stream()
+                .filter(shard -> familyOf(shard) == family).map(SavedShard::getNumber).collect(Collectors.toSet()));
     }
 
     /** The number in the UUIDs of the shard's tables. */

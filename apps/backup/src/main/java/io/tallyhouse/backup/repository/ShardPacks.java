@@ -1,5 +1,7 @@
 package io.tallyhouse.backup.repository;
 
+import com.google.common.collect.Sets;
+import java.util.TreeMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.ObjectParts;
@@ -32,7 +34,6 @@ public final class ShardPacks {
 
     private final SealedFiles files;
     private final int shard;
-    private final String directory;
     private final NavigableMap<String, Long> sizes;
     private final Queue<String> flaws = new ConcurrentLinkedQueue<>();
     private final List<ObjectPack> packs;
@@ -41,11 +42,11 @@ public final class ShardPacks {
     public record Place(ObjectPack pack, SavedObject object) {}
 
     /** A pack that is plainly damaged is left out, so the next backup copies its objects again. */
-    ShardPacks(FileStorage storage, int shard) {
+    ShardPacks(FileStorage storage, int shard, Set<Integer> alsoUnder) {
         files = new SealedFiles(storage);
         this.shard = shard;
-        directory = directoryOf(shard);
-        sizes = storage.list(directory);
+        sizes = new TreeMap<>(storage.list(directoryOf(shard)));
+        Sets.difference(alsoUnder, Set.of(shard)).forEach(other -> sizes.putAll(storage.list(directoryOf(other))));
         packs = sizes.keySet().stream()
                 .filter(file -> file.endsWith(ObjectPack.INDEX))
                 .gather(Gatherers.mapConcurrent(INDEXES_AT_ONCE, this::open))
@@ -59,6 +60,10 @@ public final class ShardPacks {
         return packs;
     }
 
+    public boolean hasFiles() {
+        return !sizes.isEmpty();
+    }
+
     public Optional<Place> find(ObjectVersion version) {
         return Optional.ofNullable(places.get(version));
     }
@@ -69,7 +74,7 @@ public final class ShardPacks {
                         .formatted(
                                 version.key(),
                                 flaws.isEmpty()
-                                        ? "an index is missing from " + directory
+                                        ? "an index is missing from " + directoryOf(shard)
                                         : String.join(", and ", flaws))));
     }
 

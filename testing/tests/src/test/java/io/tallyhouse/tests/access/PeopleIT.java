@@ -1,5 +1,7 @@
 package io.tallyhouse.tests.access;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -290,6 +292,22 @@ class PeopleIT {
             assertThat(SignedJWT.parse(token).getJWTClaimsSet().getExpirationTime())
                     .isEqualTo(end);
         }
+    }
+
+    @Test
+    void aRestoredTenantHasATrustOnlyWhileItsOriginalDoes(@TempDir Path backups) {
+        trust(owner);
+        CommandRun.of("backup --to", backups, "--dir", CLUSTER.directory()).json();
+        Function<String, CommandRun> restoreAs = name -> CommandRun.of(
+                "restore --tenant %s --as %s --from".formatted(owner.name(), name), backups, "--dir", CLUSTER.directory());
+        Access.Credential trust = owner.access().credentials().getLast();
+
+        assertThat(restoreAs.apply("trusting").err()).contains("The people of " + PROVIDER.issuer() + " can sign in");
+        owner.access().revoke(trust.credential());
+        assertThat(restoreAs.apply("wary").err()).contains("The credential " + trust.credential() + " was left out");
+
+        assertThat(CLUSTER.admin().access("trusting").credentials()).extracting(Access.Credential::trust).containsExactly(null, trust.trust());
+        assertThat(CLUSTER.admin().access("wary").credentials()).extracting(Access.Credential::credential).containsExactly("default");
     }
 
     private static String trust(Tenant tenant) {

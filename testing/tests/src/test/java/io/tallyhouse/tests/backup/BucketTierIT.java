@@ -46,7 +46,7 @@ class BucketTierIT {
     static final TestCluster TARGET = cluster();
 
     @Test
-    void pinsSqlBackupsCollectionAndCheckReachThem(@TempDir Path backups) throws IOException {
+    void pinsSqlBackupsCollectionAndCheckReachThem(@TempDir Path backups) throws Exception {
         TenantCredentials credentials = SOURCE.newTenant();
         Tenant tenant = SOURCE.client().tenant(credentials);
         Table table = forgetful(tenant, "clicks");
@@ -64,6 +64,8 @@ class BucketTierIT {
             assertThat(pin.rows()).hasSize(9_000);
         }
         await().atMost(TestCluster.PATIENCE).until(BUCKET::copies, List.of(live)::equals);
+
+        assertThatABackupNamesDamageThatNoReadHasMet(live);
 
         BUCKET.stop();
         CommandRun heldUp = CommandRun.of("check --wait-seconds 1 --dir", SOURCE.directory());
@@ -105,7 +107,17 @@ class BucketTierIT {
                 .isEqualTo(made.required("copied-bytes").asLong() - byBucket);
     }
 
-    private static void assertThatItRestoresAndShowsDamage(TenantCredentials credentials) throws IOException {
+    private static void assertThatABackupNamesDamageThatNoReadHasMet(String live) throws IOException {
+        LoopbackBucket.Blob sound = BUCKET.get(live);
+        damage(live);
+        CommandRun incomplete = withBucket("backup --to s3://bucket/others --dir", SOURCE.directory());
+        assertThat(incomplete.exitCode()).as("%s", incomplete).isOne();
+        assertThat(incomplete.out()).containsPattern("lost-objects\":\\[\"[^\"]+\\.parquet\"]");
+        BUCKET.put(live, sound);
+        assertSound(SOURCE);
+    }
+
+    private static void assertThatItRestoresAndShowsDamage(TenantCredentials credentials) throws Exception {
         withBucket("backup prune --keep 1 --from", PLACE).json();
         Tenant tenant = TARGET.client().tenant(credentials);
         for (String table : List.of("clicks", "small")) {
@@ -120,14 +132,28 @@ class BucketTierIT {
         withBucket("backup verify --from", PLACE).json();
 
         for (String key : BUCKET.keys()) {
-            LoopbackBucket.Blob blob = BUCKET.get(key);
-            if (key.startsWith("backups/") && blob.content().size() > 9_000 << 10) {
-                byte[] damaged = blob.content().toByteArray();
-                damaged[damaged.length - 100] ^= 1;
-                BUCKET.put(key, new LoopbackBucket.Blob(ByteString.copyFrom(damaged), blob.metadata()));
+            if (key.startsWith("backups/") && BUCKET.get(key).content().size() > 9_000 << 10) {
+                damage(key);
             }
         }
         assertThat(withBucket("backup verify --from", PLACE).toString()).contains("does not match its checksum");
+
+        TestCluster spare = BackupCase.cluster(1, 2);
+        try {
+            spare.start("BucketTierIT-spare");
+            CommandRun partial = withBucket("restore --resume --from " + PLACE + " --dir", spare.directory());
+            assertThat(partial.err()).contains(".parquet is left out", "does not match its checksum");
+            assertThat(Clicks.readIds(spare.client().tenant(credentials).table(name("small")))).containsExactly(7L);
+        } finally {
+            spare.close(false);
+        }
+    }
+
+    private static void damage(String key) throws IOException {
+        LoopbackBucket.Blob blob = BUCKET.get(key);
+        byte[] damaged = blob.content().toByteArray();
+        damaged[damaged.length - 100] ^= 1;
+        BUCKET.put(key, new LoopbackBucket.Blob(ByteString.copyFrom(damaged), blob.metadata()));
     }
 
     private static CommandRun withBucket(String words, Object last) {

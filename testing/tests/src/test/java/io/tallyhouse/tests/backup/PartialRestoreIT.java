@@ -1,5 +1,7 @@
 package io.tallyhouse.tests.backup;
 
+import static org.assertj.core.api.Assertions.tuple;
+import java.time.Duration;
 import static io.tallyhouse.tests.backup.BackupCase.assertSound;
 import static io.tallyhouse.tests.backup.BackupCase.name;
 import static io.tallyhouse.tests.backup.BackupCase.noise;
@@ -176,6 +178,32 @@ class PartialRestoreIT {
         assertThat(CLUSTER.admin().retention("revived")).isEqualTo(retention);
         assertThatThrownBy(() -> CLUSTER.client().tenant(credentials).token()).isInstanceOf(RequestException.class);
         assertSound(CLUSTER);
+    }
+
+    @Test
+    void aTenantGetsNoMoreAccessThanTheNewestBackupRecords() {
+        Access access = CLUSTER.admin().access(tenant.name());
+        access.create("revoked", TenantRole.WRITE);
+        access.create("narrowed", TenantRole.WRITE);
+        long expiresAtMs = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+        access.alter("default", new Access.Terms("read", List.of("read:marts"), null, expiresAtMs));
+        backUp();
+        String earlier = Repository.open(new DirectoryStorage(backups)).choose(Optional.empty()).name();
+        access.revoke("revoked");
+        access.alter("narrowed", new Access.Terms("read", null, null, null));
+        CLUSTER.admin().suspend(tenant.name());
+        backUp();
+        CLUSTER.admin().deleteTenant(tenant.name());
+        backUp();
+
+        CommandRun run = restore("--backup %s --tenant %s --as narrow".formatted(earlier, tenant.name()));
+
+        assertThat(run.json().required("credentials")).hasSize(2);
+        assertThat(run.err()).contains("The credential revoked was left out");
+        assertThat(CLUSTER.admin().access("narrow").credentials())
+                .extracting(Access.Credential::credential, Access.Credential::role, Access.Credential::grants, Access.Credential::expiresAtMs)
+                .containsExactlyInAnyOrder(tuple("default", "read", List.of("read:marts"), expiresAtMs), tuple("narrowed", "read", null, null));
+        assertThat(CLUSTER.admin().tenant("narrow").orElseThrow().state()).isEqualTo("suspended");
     }
 
     @Test

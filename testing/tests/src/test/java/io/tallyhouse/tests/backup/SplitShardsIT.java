@@ -1,5 +1,12 @@
 package io.tallyhouse.tests.backup;
 
+import io.tallyhouse.backup.wire.SavedShard;
+import io.tallyhouse.backup.wire.BackupManifest;
+import io.tallyhouse.backup.repository.ShardPacks;
+import io.tallyhouse.backup.repository.DirectoryStorage;
+import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.Repository;
+import java.util.Optional;
 import static io.tallyhouse.harness.TestCluster.PATIENCE;
 import static io.tallyhouse.tests.backup.BackupCase.assertSound;
 import static io.tallyhouse.tests.backup.BackupCase.name;
@@ -150,6 +157,29 @@ class SplitShardsIT {
             target.close(false);
         }
         cluster.admin().deleteTenant("copy");
+        assertRestoresWithoutBeingToldOfSplits(credentials, rows);
+    }
+
+    /** So does the command of release 0.5.0, which also looks for each shard's objects under that shard's number. */
+    private void assertRestoresWithoutBeingToldOfSplits(TenantCredentials credentials, List<Long> rows) throws Exception {
+        Repository repository = Repository.open(new DirectoryStorage(backups));
+        Backup backup = repository.choose(Optional.empty());
+        BackupManifest.Builder manifest = backup.manifest().toBuilder();
+        manifest.getShardsBuilderList().forEach(SavedShard.Builder::clearOrigin);
+        backup.finish(manifest.build());
+        for (ShardPacks own : List.of(repository.packs(2), repository.packs(3))) {
+            repository.packs(1).all().forEach(pack -> own.write(pack.objects(), pack::part));
+        }
+        TestCluster target = BackupCase.cluster(1, 1);
+        try {
+            target.start("SplitShardsIT-untold");
+            CommandRun.of("restore --resume --from", backups, "--dir", target.directory()).json();
+            Tenant revived = target.client().tenant(credentials);
+            assertHolds(revived, rows);
+            IntStream.range(0, 12).forEach(number -> Clicks.create(revived, "new" + number).append(Clicks.rows(1)));
+        } finally {
+            target.close(false);
+        }
     }
 
     private static void assertHolds(Tenant tenant, List<Long> rows) {
