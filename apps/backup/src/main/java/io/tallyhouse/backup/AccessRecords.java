@@ -31,7 +31,8 @@ record AccessRecords(Repository repository, Backup restored, CopyProgress progre
         TenantAccess.Builder kept = tenant.toBuilder();
         kept.getKeyringBuilder().clearCredentials();
         for (CredentialRow credential : tenant.getKeyring().getCredentialsList()) {
-            if (credential.getUnknownFields().isEmpty() && changesNeededBy(credential).allMatch(level::has)) {
+            if (credential.getUnknownFields().isEmpty()
+                    && changesNeededBy(credential).allMatch(level::has)) {
                 kept.getKeyringBuilder().addCredentials(credential);
             } else {
                 progress.say("The credential %s of tenant %s was left out: this cluster cannot enforce its terms"

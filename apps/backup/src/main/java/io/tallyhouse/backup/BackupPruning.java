@@ -194,13 +194,15 @@ public final class BackupPruning {
         Map<Integer, ShardPacks> others = new HashMap<>();
         kept.forEach((backup, manifest) -> backup.refusingDamage(() -> {
             manifest.getShardsList().stream()
-                    .filter(saved -> Repository.familyOf(saved) == shard || (saved.getNumber() == shard && packs.hasFiles()))
+                    .filter(saved ->
+                            Repository.familyOf(saved) == shard || (saved.getNumber() == shard && packs.hasFiles()))
                     .forEach(saved -> {
                         int other = saved.getNumber() == shard ? Repository.familyOf(saved) : saved.getNumber();
                         backup.copiedObjects(manifest, saved).forEach(version -> {
                             // See Repository.packsFor.
                             if (other == shard || packs.find(version).isPresent()) {
-                                needed.add(ObjectParts.version(packs.require(version).object()));
+                                needed.add(ObjectParts.version(
+                                        packs.require(version).object()));
                             } else {
                                 others.computeIfAbsent(other, repository::packs).require(version);
                             }

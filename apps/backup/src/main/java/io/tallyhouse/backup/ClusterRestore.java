@@ -1,16 +1,10 @@
 package io.tallyhouse.backup;
 
-import io.tallyhouse.model.upgrade.Level;
-import io.tallyhouse.model.store.ObjectVersion;
-import java.util.function.Predicate;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.repository.Backup;
-import io.tallyhouse.backup.repository.DamagedBackupException;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.backup.wire.BackupManifest;
 import io.tallyhouse.backup.wire.SavedShard;
@@ -19,13 +13,18 @@ import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.catalog.protocol.home.TenantAccess;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.wire.ExportedRow;
 import io.tallyhouse.replication.wire.ExportedRows;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -122,7 +121,8 @@ public final class ClusterRestore {
         Set<ObjectVersion> damaged = ConcurrentHashMap.newKeySet();
         new Verification(repository, progress).require(backup, manifest, (object, damage) -> {
             damaged.add(ObjectParts.version(object));
-            progress.say("The file %s is left out, since %s. An earlier backup may have its rows".formatted(object.getKey(), damage.getMessage()));
+            progress.say("The file %s is left out, since %s. An earlier backup may have its rows"
+                    .formatted(object.getKey(), damage.getMessage()));
         });
         BackupSummary.losses(manifest).ifPresent(losses -> progress.say("The backup is sound, but " + losses));
         AccessRecords records = new AccessRecords(repository, backup, progress);
@@ -146,7 +146,8 @@ public final class ClusterRestore {
                 manifest,
                 begun.getShardsList().stream()
                         .map(empty -> saved.getOrDefault(empty.getNumber(), empty))
-                        .toList(), damaged);
+                        .toList(),
+                damaged);
         restoreAccess(id, tenants, suspend);
         return new Filled(
                 id,

@@ -24,7 +24,8 @@ import java.util.stream.Collectors;
  * @param stillInForce a trust has no secret to renew, so it is set only on proof that nobody has ended it since the backups
  */
 record CredentialCopy(Access access, Predicate<Access.Provider> stillInForce, CopyProgress progress) {
-    private static final Set<Failure> REFUSALS = Set.of(Failure.CONFLICT, Failure.INVALID, Failure.TOO_LARGE, Failure.UNSUPPORTED);
+    private static final Set<Failure> REFUSALS =
+            Set.of(Failure.CONFLICT, Failure.INVALID, Failure.TOO_LARGE, Failure.UNSUPPORTED);
 
     /** @param first the new tenant's only credential so far, which is an admin */
     List<TenantCredentials> copy(Keyring backedUp, Keyring newest, TenantCredentials first) {
@@ -34,7 +35,9 @@ record CredentialCopy(Access access, Predicate<Access.Provider> stillInForce, Co
                 .forEach(name -> leaveOut(name, "a later backup records that it has ended"));
         List<TenantCredentials> made = new ArrayList<>();
         Optional<CredentialRow> firstsTerms = find(newest, Client.FIRST).filter(credential -> !credential.hasTrust());
-        if (firstsTerms.flatMap(terms -> unlessRefused(terms, () -> narrowFirst(terms))).isPresent()) {
+        if (firstsTerms
+                .flatMap(terms -> unlessRefused(terms, () -> narrowFirst(terms)))
+                .isPresent()) {
             made.add(first);
         } else {
             access.revoke(Client.FIRST);
@@ -51,8 +54,13 @@ record CredentialCopy(Access access, Predicate<Access.Provider> stillInForce, Co
 
     private String narrowFirst(CredentialRow terms) {
         if (TenantRole.named(terms.getRole()) != TenantRole.ADMIN || terms.getExpiresAtMs() != 0) {
-            var _ = access.alter(Client.FIRST, new Access.Terms(
-                    terms.getRole(), terms.getGrantsCount() == 0 ? null : terms.getGrantsList(), null, terms.getExpiresAtMs()));
+            var _ = access.alter(
+                    Client.FIRST,
+                    new Access.Terms(
+                            terms.getRole(),
+                            terms.getGrantsCount() == 0 ? null : terms.getGrantsList(),
+                            null,
+                            terms.getExpiresAtMs()));
         }
         return Client.FIRST;
     }
@@ -70,13 +78,17 @@ record CredentialCopy(Access access, Predicate<Access.Provider> stillInForce, Co
         Access.Provider provider = new Access.Provider(
                 trust.getIssuer(),
                 trust.getAudience(),
-                trust.getGroupsList().stream().collect(Collectors.toMap(ProviderTrust.Group::getName, Keyrings::privileges)));
+                trust.getGroupsList().stream()
+                        .collect(Collectors.toMap(ProviderTrust.Group::getName, Keyrings::privileges)));
         if (stillInForce.test(provider)) {
             unlessRefused(credential, () -> access.trust(credential.getName(), provider))
-                    .ifPresent(set -> progress.say("The people of %s can sign in with the client id %s".formatted(provider.issuer(), set.clientId())));
+                    .ifPresent(set -> progress.say("The people of %s can sign in with the client id %s"
+                            .formatted(provider.issuer(), set.clientId())));
         } else {
-            leaveOut(credential.getName(), "this cluster cannot show that the tenant still trusts %s for the audience %s and the groups %s"
-                    .formatted(provider.issuer(), provider.audience(), provider.groups()));
+            leaveOut(
+                    credential.getName(),
+                    "this cluster cannot show that the tenant still trusts %s for the audience %s and the groups %s"
+                            .formatted(provider.issuer(), provider.audience(), provider.groups()));
         }
     }
 
@@ -98,6 +110,8 @@ record CredentialCopy(Access access, Predicate<Access.Provider> stillInForce, Co
     }
 
     private static Optional<CredentialRow> find(Keyring keyring, String name) {
-        return keyring.getCredentialsList().stream().filter(credential -> credential.getName().equals(name)).findAny();
+        return keyring.getCredentialsList().stream()
+                .filter(credential -> credential.getName().equals(name))
+                .findAny();
     }
 }

@@ -21,7 +21,8 @@ record NeededPacks(Repository repository, Backup backup, BackupManifest manifest
     }
 
     /** @param chosen gives the test for each family's objects */
-    Stream<Map.Entry<ObjectPack, List<SavedObject>>> of(List<SavedShard> shards, IntFunction<Predicate<ObjectVersion>> chosen) {
+    Stream<Map.Entry<ObjectPack, List<SavedObject>>> of(
+            List<SavedShard> shards, IntFunction<Predicate<ObjectVersion>> chosen) {
         return Multimaps.index(shards, Repository::familyOf).asMap().entrySet().stream()
                 .flatMap(family -> repository
                         .packsFor(manifest, family.getKey())

@@ -1,29 +1,23 @@
 package io.tallyhouse.backup;
 
-import io.tallyhouse.catalog.protocol.TenantAccount;
-import io.tallyhouse.catalog.protocol.home.Keyring;
 import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.backup.repository.ShardPacks;
 import io.tallyhouse.backup.wire.NewTableStep;
 import io.tallyhouse.catalog.client.names.NameRepairs;
-import io.tallyhouse.catalog.machine.home.KeyringRows;
 import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.catalog.protocol.CommandRules;
-import io.tallyhouse.catalog.protocol.Keyrings;
 import io.tallyhouse.catalog.protocol.NameRules;
-import io.tallyhouse.catalog.protocol.home.CredentialRow;
-import io.tallyhouse.catalog.protocol.home.ProviderTrust;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.home.Keyring;
 import io.tallyhouse.client.Access;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -78,8 +72,10 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
             TableCopy tables = new TableCopy(cluster, saved, owner, progress, lost::add);
             progress.begin("Restoring", 1, "table");
             namespacesOf(newName).forEach(levels -> tables.createNamespace(levels, Map.of()));
-            TableId copy =
-                    tables.copy(source, newName, repository.packsFor(backup.manifest(), source.id().shard()));
+            TableId copy = tables.copy(
+                    source,
+                    newName,
+                    repository.packsFor(backup.manifest(), source.id().shard()));
             return new TableResult(backup.name(), backup.moment().toString(), owner.getTenant(), copy.toString(), lost);
         });
     }
@@ -159,21 +155,30 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
     }
 
     private List<TenantCredentials> copyCredentials(SavedTenant saved, TenantCredentials first) {
-        Keyring newest = new AccessRecords(repository, backup, progress).lastOf(saved.account().id()).getKeyring();
+        Keyring newest = new AccessRecords(repository, backup, progress)
+                .lastOf(saved.account().id())
+                .getKeyring();
         if (newest.getSuspension().getSuspended()) {
             cluster.admin().suspend(first.name());
             progress.say("Tenant %s is suspended, as its original was".formatted(first.name()));
         }
-        return new CredentialCopy(cluster.admin().access(first.name()), provider -> stillTrusts(saved.account(), provider), progress)
+        return new CredentialCopy(
+                        cluster.admin().access(first.name()),
+                        provider -> stillTrusts(saved.account(), provider),
+                        progress)
                 .copy(saved.access().getKeyring(), newest, first);
     }
 
     /** A namesake, or a tenant of another cluster, proves nothing. */
     private boolean stillTrusts(TenantAccount original, Access.Provider provider) {
         return cluster.describe().getClusterId().equals(repository.clusterId())
-                && cluster.admin().tenant(original.name()).filter(found -> found.state().equals("active")).isPresent()
+                && cluster.admin()
+                        .tenant(original.name())
+                        .filter(found -> found.state().equals("active"))
+                        .isPresent()
                 && cluster.admin().access(original.name()).credentials().stream()
-                        .anyMatch(live -> provider.equals(live.trust()) && live.clientId().equals(Client.id(original, live.credential())));
+                        .anyMatch(live -> provider.equals(live.trust())
+                                && live.clientId().equals(Client.id(original, live.credential())));
     }
 
     private void abandon(String tenant) {

@@ -1,18 +1,17 @@
 package io.tallyhouse.backup;
 
-import io.tallyhouse.backup.wire.SavedObject;
-import io.tallyhouse.model.store.ObjectVersion;
-import io.tallyhouse.backup.repository.DamagedBackupException;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
 import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.DamagedBackupException;
 import io.tallyhouse.backup.repository.ObjectPack;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.backup.wire.BackupManifest;
-import io.tallyhouse.backup.wire.SavedShard;
+import io.tallyhouse.backup.wire.SavedObject;
+import io.tallyhouse.model.store.ObjectVersion;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,7 +29,12 @@ public final class Verification {
     }
 
     public BackupSummary judge(Backup backup) {
-        return BackupSummary.of(backup, "verified", manifest -> require(backup, manifest, (_, damage) -> { throw damage; }));
+        return BackupSummary.of(
+                backup,
+                "verified",
+                manifest -> require(backup, manifest, (_, damage) -> {
+                    throw damage;
+                }));
     }
 
     /**
@@ -38,7 +42,8 @@ public final class Verification {
      *
      * @param damagedInBucket is told of it instead if it is in an object that the bucket copied
      */
-    void require(Backup backup, BackupManifest manifest, BiConsumer<SavedObject, DamagedBackupException> damagedInBucket) {
+    void require(
+            Backup backup, BackupManifest manifest, BiConsumer<SavedObject, DamagedBackupException> damagedInBucket) {
         progress.begin("Verifying", BackupSummary.objects(manifest), "objects");
         SideBySide.forEach(readsOfOwnFiles(backup, manifest), FILES_AT_ONCE, Runnable::run);
         SideBySide.forEach(new NeededPacks(repository, backup, manifest).all(), FILES_AT_ONCE, needed -> {

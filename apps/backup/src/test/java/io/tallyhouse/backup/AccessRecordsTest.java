@@ -25,10 +25,16 @@ class AccessRecordsTest {
         TenantAccess.Builder tenant = TenantAccess.newBuilder().setName("acme");
         tenant.getKeyringBuilder().addCredentialsBuilder().setName("plain");
         tenant.getKeyringBuilder().addCredentialsBuilder().setName("contractor").setExpiresAtMs(1);
-        tenant.getKeyringBuilder().addCredentialsBuilder().setName("people").getTrustBuilder().setIssuer("x");
+        tenant.getKeyringBuilder()
+                .addCredentialsBuilder()
+                .setName("people")
+                .getTrustBuilder()
+                .setIssuer("x");
 
         assertThat(records.enforceableAt(Level.SIX, tenant.build())).isEqualTo(tenant.build());
-        assertThat(records.enforceableAt(Level.FIVE, tenant.build()).getKeyring().getCredentialsList())
+        assertThat(records.enforceableAt(Level.FIVE, tenant.build())
+                        .getKeyring()
+                        .getCredentialsList())
                 .map(CredentialRow::getName)
                 .containsExactly("plain");
         assertThat(String.join("\n", said)).contains("contractor of tenant acme", "people of tenant acme");
@@ -39,6 +45,7 @@ class AccessRecordsTest {
         assertThat(CredentialRow.getDescriptor().getFields())
                 .map(FieldDescriptor::getName)
                 .as("AccessRecords and CredentialCopy must say what becomes of a new one")
-                .containsExactlyInAnyOrder("name", "role", "secret", "previous", "first_serial", "grants", "expires_at_ms", "trust");
+                .containsExactlyInAnyOrder(
+                        "name", "role", "secret", "previous", "first_serial", "grants", "expires_at_ms", "trust");
     }
 }

@@ -1,6 +1,5 @@
 package io.tallyhouse.backup;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,7 +105,8 @@ class BackupPruningTest {
         backUp(List.of(shared, pack(1, "small")));
         SavedObject merged = pack(1, "merged");
         backUp(List.of(shared, merged));
-        String file = repository.packs(1).require(ObjectParts.version(merged)).pack().name() + ".0";
+        String file =
+                repository.packs(1).require(ObjectParts.version(merged)).pack().name() + ".0";
         storage.put(file, "MERGED".getBytes(UTF_8));
         Set<String> before = Set.copyOf(storage.list("packs/").keySet());
 
@@ -134,14 +135,22 @@ class BackupPruningTest {
         backup.writeAccess(List.of(), Instant.EPOCH);
         BackupManifest.Builder manifest = BackupManifest.newBuilder();
         manifest.addShardsBuilder().setNumber(1).setObjectFiles(1);
-        manifest.addShardsBuilder().setNumber(2).setObjectFiles(1).getOriginBuilder().setFamily(1);
+        manifest.addShardsBuilder()
+                .setNumber(2)
+                .setObjectFiles(1)
+                .getOriginBuilder()
+                .setFamily(1);
         backup.finish(manifest.build());
 
         assertThat(prune()).containsExactly(backup.name());
 
-        assertThat(new Verification(repository, new CopyProgress(1 << 30, _ -> {})).judge(backup).state())
+        assertThat(new Verification(repository, new CopyProgress(1 << 30, _ -> {}))
+                        .judge(backup)
+                        .state())
                 .isEqualTo("verified");
-        assertThat(repository.packs(2).all()).map(pack -> pack.part(0).toStringUtf8()).containsExactly("moved");
+        assertThat(repository.packs(2).all())
+                .map(pack -> pack.part(0).toStringUtf8())
+                .containsExactly("moved");
     }
 
     @ParameterizedTest

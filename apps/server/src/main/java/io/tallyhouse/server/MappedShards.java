@@ -1,8 +1,8 @@
 package io.tallyhouse.server;
 
-import io.tallyhouse.model.catalog.ShardSplit;
 import io.tallyhouse.catalog.client.shard.ShardCount;
 import io.tallyhouse.membership.ClusterService;
+import io.tallyhouse.model.catalog.ShardSplit;
 import io.tallyhouse.model.catalog.ShardSplits;
 import java.util.concurrent.CompletableFuture;
 

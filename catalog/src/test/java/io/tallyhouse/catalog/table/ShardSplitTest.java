@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.table;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
 import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,6 +57,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -396,7 +396,8 @@ final class ShardSplitTest {
         tables.forEach(this::append);
         assertThat(map.splits().underWay()).containsExactly(split);
         map.finish(split);
-        assertThat(memory.census(split.getChild()).getTables()).isEqualTo(moving(split).size());
+        assertThat(memory.census(split.getChild()).getTables())
+                .isEqualTo(moving(split).size());
         assertWhole();
     }
 

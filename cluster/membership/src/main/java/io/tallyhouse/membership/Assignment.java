@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * @param joinedIn for each node of both, the version since which it has been in the group without a break
  * @param identity tells a shard that was added from any that had its number in a map which has been lost; otherwise zero
  */
-public record Assignment(List<String> members, List<String> target, long epoch, Map<String, Long> joinedIn, long identity) {
+public record Assignment(
+        List<String> members, List<String> target, long epoch, Map<String, Long> joinedIn, long identity) {
     public Assignment {
         members = List.copyOf(members);
         target = List.copyOf(target);
@@ -64,6 +65,7 @@ public record Assignment(List<String> members, List<String> target, long epoch, 
                 from,
                 to,
                 version,
-                Maps.toMap(Iterables.concat(from, to), node -> joinedIn.getOrDefault(node, version)), identity);
+                Maps.toMap(Iterables.concat(from, to), node -> joinedIn.getOrDefault(node, version)),
+                identity);
     }
 }

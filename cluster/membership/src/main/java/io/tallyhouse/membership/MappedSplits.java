@@ -1,6 +1,5 @@
 package io.tallyhouse.membership;
 
-import java.util.function.Supplier;
 import io.tallyhouse.membership.placement.Conditions;
 import io.tallyhouse.membership.root.Root;
 import io.tallyhouse.membership.root.Topology;
@@ -15,6 +14,7 @@ import io.tallyhouse.replication.Replicas;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The cluster map's record of splits, for whoever carries them out. Calls block. */
 public final class MappedSplits {
@@ -82,7 +82,8 @@ public final class MappedSplits {
     /** Does nothing if the split is no longer at the stage from which it was driven. */
     public void record(ShardSplit split, ShardSplit.Stage reached) {
         root.change(before -> before.splits().all().contains(split)
-                ? before.withSplits(before.splits().reaching(split.getChild(), reached)) : before);
+                ? before.withSplits(before.splits().reaching(split.getChild(), reached))
+                : before);
     }
 
     public void reopen(ShardSplit split) {

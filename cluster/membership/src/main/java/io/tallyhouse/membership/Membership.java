@@ -1,6 +1,5 @@
 package io.tallyhouse.membership;
 
-import java.security.SecureRandom;
 import io.tallyhouse.membership.placement.Conditions;
 import io.tallyhouse.membership.placement.InitialLayout;
 import io.tallyhouse.membership.root.Root;
@@ -10,6 +9,7 @@ import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.catalog.ShardSplit;
 import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.model.upgrade.Gate;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -117,8 +117,10 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
         List<Assignment> groups = new ArrayList<>(before.groups());
         try {
             for (Assignment added : InitialLayout.spread(present, count, hosts, before.nextVersion())) {
-                groups.add(before.level().has(Change.GROUP_IDENTITIES)
-                        ? added.identifiedAs(RANDOM.nextLong(1, Long.MAX_VALUE)) : added);
+                groups.add(
+                        before.level().has(Change.GROUP_IDENTITIES)
+                                ? added.identifiedAs(RANDOM.nextLong(1, Long.MAX_VALUE))
+                                : added);
             }
         } catch (IllegalArgumentException tooMany) {
             throw Failure.INVALID.because(String.valueOf(tooMany.getMessage()), tooMany);

@@ -1,8 +1,5 @@
 package io.tallyhouse.membership;
 
-import io.tallyhouse.replication.platform.Disk;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +18,7 @@ import io.tallyhouse.membership.wire.StoredMap;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.replication.ReplicationService;
+import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.runtime.DiskMark;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.transport.InProcessNetwork;
@@ -48,6 +46,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real replication and disks, on an in-process network. */
 @Timeout(180)
@@ -142,8 +142,16 @@ class ClusterServiceTest {
         addShard("n1");
         long lostIndex = 50;
         for (int command = 0; command < lostIndex; command++) {
-            await().pollDelay(Duration.ZERO).atMost(PATIENCE).ignoreExceptions()
-                    .until(() -> replication.get("n1").groups().propose(2, HELLO).join(), HELLO::equals);
+            await().pollDelay(Duration.ZERO)
+                    .atMost(PATIENCE)
+                    .ignoreExceptions()
+                    .until(
+                            () -> replication
+                                    .get("n1")
+                                    .groups()
+                                    .propose(2, HELLO)
+                                    .join(),
+                            HELLO::equals);
         }
         stop("n1", "n2");
         MoreFiles.deleteRecursively(directory.resolve("n1"), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -152,7 +160,9 @@ class ClusterServiceTest {
         ClusterAdmin admin = clusters.get("n3").admin();
         await().atMost(PATIENCE).until(() -> admin.planRebuild().size() == 2);
         admin.rebuild(Map.of("root", Instant.EPOCH, "shard 1", Instant.EPOCH), true);
-        await().atMost(PATIENCE).ignoreExceptions().until(() -> clusters.get("n3").latestMap().version() > 1_000_000);
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> clusters.get("n3").latestMap().version() > 1_000_000);
         if (numberIsUsedAgain) {
             addShard("n3");
         }
@@ -160,18 +170,25 @@ class ClusterServiceTest {
         start("n2");
 
         Path abandoned = directory.resolve("n2/replicas/abandoned");
-        await().atMost(PATIENCE).ignoreExceptions().until(() -> Disk.list(abandoned).size() == 1);
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> Disk.list(abandoned).size() == 1);
         assertThat(Disk.list(abandoned).getFirst().resolve("rows")).isNotEmptyDirectory();
         clusters.values().forEach(cluster -> cluster.attach(new FitParts()));
         await().atMost(PATIENCE).untilAsserted(() -> {
             ClusterReport status = clusters.get("n2").status();
             assertThat(status.stopped()).isEmpty();
-            assertThat(status.shards()).hasSize(numberIsUsedAgain ? 2 : 1)
-                    .allMatch(shard -> shard.healthy() && shard.replicas().members().size() == 3);
+            assertThat(status.shards())
+                    .hasSize(numberIsUsedAgain ? 2 : 1)
+                    .allMatch(shard ->
+                            shard.healthy() && shard.replicas().members().size() == 3);
         });
         if (numberIsUsedAgain) {
-            await().atMost(PATIENCE).untilAsserted(() -> assertThat(replication.get("n2").replicas().status(2).join())
-                    .hasValueSatisfying(shard -> assertThat(shard.commitIndex()).isLessThan(lostIndex)));
+            await().atMost(PATIENCE)
+                    .untilAsserted(() -> assertThat(
+                                    replication.get("n2").replicas().status(2).join())
+                            .hasValueSatisfying(
+                                    shard -> assertThat(shard.commitIndex()).isLessThan(lostIndex)));
         }
     }
 

@@ -1,12 +1,12 @@
 package io.tallyhouse.replication;
 
-import java.util.Set;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Controls which groups this node holds a replica of. Placement decides; replication only carries it out. */

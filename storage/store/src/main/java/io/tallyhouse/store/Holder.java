@@ -1,6 +1,5 @@
 package io.tallyhouse.store;
 
-import io.tallyhouse.store.repair.VouchedGeneration;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -39,6 +38,7 @@ import io.tallyhouse.store.repair.SparePace;
 import io.tallyhouse.store.repair.StoreIdentity;
 import io.tallyhouse.store.repair.StoreRecovery;
 import io.tallyhouse.store.repair.TombstoneSweeper;
+import io.tallyhouse.store.repair.VouchedGeneration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

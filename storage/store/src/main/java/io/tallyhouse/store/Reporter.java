@@ -88,7 +88,8 @@ public final class Reporter {
                 .setWaiting(recovery.waiting().isPresent())
                 .setNewestWriteMs(state.getNewestWriteMs())
                 .setBucketTitle(title)
-                .setBucketPlace(bucketPlace).setDirectory(directory)
+                .setBucketPlace(bucketPlace)
+                .setDirectory(directory)
                 .setHasMovedObjects(state.getMovedBytes() > 0)
                 .setNearlyFull(space.isNearlyFull())
                 .setHasVoted(state.getVotes() > 0);

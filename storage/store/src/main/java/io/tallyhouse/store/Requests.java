@@ -1,6 +1,5 @@
 package io.tallyhouse.store;
 
-import io.tallyhouse.store.repair.VouchedGeneration;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.TableId;
@@ -34,6 +33,7 @@ import io.tallyhouse.store.repair.Acknowledgements;
 import io.tallyhouse.store.repair.Holdings;
 import io.tallyhouse.store.repair.Refiller;
 import io.tallyhouse.store.repair.StoreRecovery;
+import io.tallyhouse.store.repair.VouchedGeneration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -131,7 +131,9 @@ record Requests(
                 yield CompletableFuture.completedFuture(DONE);
             }
             case NEXT_GENERATION ->
-                new VouchedGeneration(disk, coordinator).enter(request.getNextGeneration()).thenApply(_ -> DONE);
+                new VouchedGeneration(disk, coordinator)
+                        .enter(request.getNextGeneration())
+                        .thenApply(_ -> DONE);
             case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the store request");
         };
     }

@@ -293,7 +293,8 @@ class LastCopyTest extends ThreeNodeTest {
         cluster.powerOff("c");
         cluster.restore("b", old);
         List.of("b", "c").forEach(node -> cluster.restartWith(node, StoreSettings.REQUEST_TIMEOUT, 1_000));
-        List.of("b", "c").forEach(node -> cluster.awaitStoppage(node, Cause.WITNESSES_SILENT, List.of("a"), List.of("b", "c")));
+        List.of("b", "c")
+                .forEach(node -> cluster.awaitStoppage(node, Cause.WITNESSES_SILENT, List.of("a"), List.of("b", "c")));
         List.of("b", "c").forEach(node -> cluster.service(node).vouch());
         cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 60_000);
         assertThat(cluster.via(CLIENT).stat("undeleted")).contains(undeleted);

@@ -42,7 +42,12 @@ public final class BackupService {
         this.objects = new ObjectSteps(store);
         this.packs = new PackSteps(objects, settings);
         this.restore = new RestoreSteps(
-                groups, live.catalog().shards(), live.backups().shards()::share, cluster.admin(), cluster.splitting(), home.auditLog());
+                groups,
+                live.catalog().shards(),
+                live.backups().shards()::share,
+                cluster.admin(),
+                cluster.splitting(),
+                home.auditLog());
     }
 
     public byte[] answer(byte[] encoded) {

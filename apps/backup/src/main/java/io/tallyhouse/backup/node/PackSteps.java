@@ -61,7 +61,9 @@ final class PackSteps {
                     .get()
                     .beside(pack.getPlace());
             PackWriter writer = PackWriter.into(place, pack.getBackup(), family);
-            return StepReply.newBuilder().setCopiedByBucket(writeInTurn(saved, writer)).build();
+            return StepReply.newBuilder()
+                    .setCopiedByBucket(writeInTurn(saved, writer))
+                    .build();
         } catch (RequestException | UncheckedIOException failed) {
             return StepReply.newBuilder()
                     .setUnwrittenBecause(String.valueOf(failed.getMessage()))

@@ -1,6 +1,5 @@
 package io.tallyhouse.backup.node;
 
-import io.tallyhouse.catalog.protocol.tables.Share;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.ClusterRestore;
 import io.tallyhouse.backup.SideBySide;
@@ -9,6 +8,7 @@ import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.catalog.client.HomeBackups;
 import io.tallyhouse.catalog.client.home.HomeShards;
 import io.tallyhouse.catalog.client.tenants.AuditLog;
+import io.tallyhouse.catalog.protocol.tables.Share;
 import io.tallyhouse.membership.ClusterAdmin;
 import io.tallyhouse.membership.MappedSplits;
 import io.tallyhouse.model.Failure;
@@ -28,7 +28,12 @@ import java.util.stream.Gatherers;
  * says whether a restore is under way, and no tenant can be made in the middle of one.
  */
 record RestoreSteps(
-        Groups groups, Supplier<List<Integer>> shards, IntFunction<Share> shares, ClusterAdmin admin, MappedSplits splits, AuditLog log) {
+        Groups groups,
+        Supplier<List<Integer>> shards,
+        IntFunction<Share> shares,
+        ClusterAdmin admin,
+        MappedSplits splits,
+        AuditLog log) {
     private static final int SHARDS_AT_ONCE = 32;
 
     void describe(StepReply.Builder reply) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.backup.repository;
 
-import java.util.zip.CRC32C;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.wire.PackIndex;
 import io.tallyhouse.backup.wire.SavedObject;
@@ -8,6 +7,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.store.disk.Blocks;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.zip.CRC32C;
 
 /** Adds packs to a place in a bucket for a backup that another process runs, and whose lock covers them. */
 public final class PackWriter {
@@ -45,7 +45,8 @@ public final class PackWriter {
         String file = ObjectPack.fileOf(name, 0);
         place.copy(url, file, bytes);
         SealedFiles files = new SealedFiles(place);
-        PackIndex index = PackIndex.newBuilder().addObjects(object).setFramed(true).build();
+        PackIndex index =
+                PackIndex.newBuilder().addObjects(object).setFramed(true).build();
         if (place.find(file).filter(copy -> copy.sizeBytes() == bytes).isEmpty()
                 || !holds(new ObjectPack(files, name, index), object)) {
             place.delete(file);

@@ -1,9 +1,7 @@
 package io.tallyhouse.backup.repository;
 
-import io.tallyhouse.backup.wire.BackupManifest;
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.common.collect.Comparators;
+import io.tallyhouse.backup.wire.BackupManifest;
 import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.model.Failure;
 import java.nio.charset.StandardCharsets;
@@ -14,9 +12,11 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -148,8 +148,13 @@ public final class Repository {
 
     /** The packs in which a backup has a family's objects. Release 0.5.0's command files them under each shard's own number. */
     public ShardPacks packsFor(BackupManifest manifest, int family) {
-        return new ShardPacks(storage, family, manifest.getShardsList().stream()
-                .filter(shard -> familyOf(shard) == family).map(SavedShard::getNumber).collect(Collectors.toSet()));
+        return new ShardPacks(
+                storage,
+                family,
+                manifest.getShardsList().stream()
+                        .filter(shard -> familyOf(shard) == family)
+                        .map(SavedShard::getNumber)
+                        .collect(Collectors.toSet()));
     }
 
     /** The number in the UUIDs of the shard's tables. */

@@ -1,8 +1,7 @@
 package io.tallyhouse.backup.repository;
 
-import com.google.common.collect.Sets;
-import java.util.TreeMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.ObjectParts;
 import io.tallyhouse.backup.wire.PackIndex;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;

@@ -118,7 +118,9 @@ public final class ShardSplits {
     /** The exception, for a split whose parent a rebuild has given its rows again. */
     public ShardSplits reopening(int child) {
         return new ShardSplits(all.stream()
-                .map(split -> split.getChild() == child ? split.toBuilder().clearStage().build() : split)
+                .map(split -> split.getChild() == child
+                        ? split.toBuilder().clearStage().build()
+                        : split)
                 .toList());
     }
 

@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.client.shard;
 
-import io.tallyhouse.model.Failure;
 import io.tallyhouse.catalog.protocol.Shares;
 import io.tallyhouse.catalog.protocol.tables.Arrival;
 import io.tallyhouse.catalog.protocol.tables.CopyPosition;
@@ -9,6 +8,7 @@ import io.tallyhouse.catalog.protocol.tables.Handover;
 import io.tallyhouse.catalog.protocol.tables.Share;
 import io.tallyhouse.catalog.protocol.tables.SplitStep;
 import io.tallyhouse.catalog.protocol.tables.TableReply;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.ShardSplit;
 
 /**
@@ -27,8 +27,10 @@ public record SplitDriver(ShardClient shards) {
         Share child = shards.share(split.getChild());
         if (Shares.serves(child)) {
             // Unless another driver has come between the two reads, such a child has rows from elsewhere.
-            if (!Shares.hasGiven(parent, split.getChild()) && !Shares.hasGiven(shards.share(split.getParent()), split.getChild())) {
-                throw Failure.CONFLICT.because("shard %d serves tables that shard %d never handed over".formatted(split.getChild(), split.getParent()));
+            if (!Shares.hasGiven(parent, split.getChild())
+                    && !Shares.hasGiven(shards.share(split.getParent()), split.getChild())) {
+                throw Failure.CONFLICT.because("shard %d serves tables that shard %d never handed over"
+                        .formatted(split.getChild(), split.getParent()));
             }
             return true;
         }

@@ -136,7 +136,8 @@ final class TableFinder {
         long floor = share.getDoubtedFloor();
         ShardSplits splits = latestSplits();
         SplitStep.Follow.Builder follow = SplitStep.Follow.newBuilder().setFloor(floor);
-        splits.originOf(shard).ifPresent(origin -> follow.setOrigin(origin.toBuilder().clearStage()));
+        splits.originOf(shard)
+                .ifPresent(origin -> follow.setOrigin(origin.toBuilder().clearStage()));
         for (ShardSplit split : splits.from(shard).toList()) {
             if (Shares.hasGiven(share, split.getChild())) {
                 if (split.getStage() == ShardSplit.Stage.DONE && Shares.keepsCopyFor(share, split.getChild())) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.machine.split;
 
-import io.tallyhouse.model.upgrade.Change;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.machine.rows.Censuses;
 import io.tallyhouse.catalog.machine.rows.Rebuilds;
@@ -11,6 +10,7 @@ import io.tallyhouse.catalog.protocol.tables.Departure;
 import io.tallyhouse.catalog.protocol.tables.Handover;
 import io.tallyhouse.catalog.protocol.tables.Share;
 import io.tallyhouse.model.catalog.ShardSplit;
+import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.WritableRows;
 

@@ -1,6 +1,5 @@
 package io.tallyhouse.membership.placement;
 
-import java.util.ArrayList;
 import com.google.common.collect.Maps;
 import io.tallyhouse.membership.Assignment;
 import io.tallyhouse.model.Failure;
@@ -8,6 +7,7 @@ import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.Replicas;
 import io.tallyhouse.replication.StateMachine;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

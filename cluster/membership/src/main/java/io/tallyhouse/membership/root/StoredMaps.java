@@ -121,7 +121,8 @@ public final class StoredMaps {
         return StoredAssignment.newBuilder()
                 .addAllMembers(group.members())
                 .addAllTarget(group.isMoving() ? group.target() : List.of())
-                .setEpoch(group.epoch()).setIdentity(group.identity())
+                .setEpoch(group.epoch())
+                .setIdentity(group.identity())
                 .addAllJoinedIn(Lists.transform(
                         group.everyone(),
                         node -> requireNonNull(group.joinedIn().get(node))))
@@ -133,6 +134,7 @@ public final class StoredMaps {
         List<String> target = group.getTargetCount() == 0 ? members : group.getTargetList();
         Iterator<Long> versions = group.getJoinedInList().iterator();
         Set<String> everyone = ImmutableSet.copyOf(Iterables.concat(members, target));
-        return new Assignment(members, target, group.getEpoch(), Maps.toMap(everyone, _ -> versions.next()), group.getIdentity());
+        return new Assignment(
+                members, target, group.getEpoch(), Maps.toMap(everyone, _ -> versions.next()), group.getIdentity());
     }
 }

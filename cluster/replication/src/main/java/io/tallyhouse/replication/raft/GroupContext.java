@@ -1,12 +1,12 @@
 package io.tallyhouse.replication.raft;
 
-import io.tallyhouse.replication.wire.Probe;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.log.GroupLog;
 import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 

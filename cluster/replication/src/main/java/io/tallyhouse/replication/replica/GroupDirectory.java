@@ -1,21 +1,22 @@
 package io.tallyhouse.replication.replica;
 
-import io.tallyhouse.replication.wire.ReplicaState;
-import io.tallyhouse.replication.log.GroupLog;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
+
+import io.tallyhouse.replication.log.GroupLog;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Members;
+import io.tallyhouse.replication.wire.ReplicaState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One group's directory. New rows are built beside the old and renamed in, so a crash leaves one or the other. */
 final class GroupDirectory {

@@ -1,10 +1,9 @@
 package io.tallyhouse.replication.replica;
 
-import io.tallyhouse.replication.wire.LeaderRequest;
-import com.google.common.primitives.Ints;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
@@ -28,6 +27,7 @@ import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.CopyRequest;
 import io.tallyhouse.replication.wire.Envelope;
+import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.ReplicaState;
 import io.tallyhouse.replication.wire.RowChanges;
@@ -242,7 +242,8 @@ public final class LocalReplicas implements AutoCloseable {
     public Set<Integer> stored() {
         try {
             return Disk.list(directory.resolve("groups")).stream()
-                    .flatMap(group -> Stream.ofNullable(Ints.tryParse(group.getFileName().toString())))
+                    .flatMap(group ->
+                            Stream.ofNullable(Ints.tryParse(group.getFileName().toString())))
                     .collect(Collectors.toSet());
         } catch (IOException problem) {
             throw Failure.UNAVAILABLE.because("cannot list the groups' directories: " + problem.getMessage(), problem);

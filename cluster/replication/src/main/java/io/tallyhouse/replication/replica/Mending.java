@@ -30,9 +30,7 @@ final class Mending {
         if (ended) {
             return;
         }
-        Probe probe = context.probe()
-                .setHoldFrom(copier.holdFrom())
-                .build();
+        Probe probe = context.probe().setHoldFrom(copier.holdFrom()).build();
         var _ = Probes.ask(context.transport(), replica.peers(Standing.getDefaultInstance()), probe)
                 .thenAccept(answers -> context.loop().execute(() -> {
                     if (!ended) {

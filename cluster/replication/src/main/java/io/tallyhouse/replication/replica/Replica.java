@@ -135,7 +135,8 @@ public final class Replica {
             return failedFuture(notOpen());
         }
         if (probe.getRebuild()) {
-            return rebuild(probe.getResume()).thenCompose(_ -> answer(fromNode, context.probe().build()));
+            return rebuild(probe.getResume())
+                    .thenCompose(_ -> answer(fromNode, context.probe().build()));
         }
         return inSession(current -> {
             Standing standing = current.answer(fromNode, probe).toBuilder()

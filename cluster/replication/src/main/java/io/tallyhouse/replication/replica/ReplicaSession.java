@@ -452,9 +452,7 @@ final class ReplicaSession {
         });
         // By the next round, a busy peer may have dropped entries that follow the copy.
         if (started) {
-            Probe hold = context.probe()
-                    .setHoldFrom(copier.holdFrom())
-                    .build();
+            Probe hold = context.probe().setHoldFrom(copier.holdFrom()).build();
             var _ = Probes.ask(context.transport(), replica.peers(standing()), hold);
         }
     }

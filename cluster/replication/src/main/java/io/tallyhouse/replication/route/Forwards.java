@@ -80,18 +80,14 @@ final class Forwards {
     }
 
     private void askIfLeader(String node) {
-        var _ = Probes.ask(
-                        transport,
-                        List.of(node),
-                        probe)
-                .thenAccept(answers -> {
-                    if (answers.stream().anyMatch(Standing::getLeads)) {
-                        onLeader.accept(node);
-                        slowAtOthersThan(node)
-                                .forEach(reply ->
-                                        reply.completeExceptionally(Failure.UNKNOWN.because("another node leads now")));
-                    }
-                });
+        var _ = Probes.ask(transport, List.of(node), probe).thenAccept(answers -> {
+            if (answers.stream().anyMatch(Standing::getLeads)) {
+                onLeader.accept(node);
+                slowAtOthersThan(node)
+                        .forEach(reply ->
+                                reply.completeExceptionally(Failure.UNKNOWN.because("another node leads now")));
+            }
+        });
     }
 
     private synchronized List<CompletableFuture<Reply>> slowAtOthersThan(String leader) {

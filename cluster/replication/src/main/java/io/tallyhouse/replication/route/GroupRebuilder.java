@@ -27,10 +27,7 @@ record GroupRebuilder(Probe probe, List<String> nodes, Transport transport) {
     }
 
     CompletableFuture<Optional<RebuildPlan>> rebuild(Instant accepted, boolean resume) {
-        Probe order = probe.toBuilder()
-                .setRebuild(true)
-                .setResume(resume)
-                .build();
+        Probe order = probe.toBuilder().setRebuild(true).setResume(resume).build();
         return hear().thenCompose(heard -> {
             Optional<RebuildPlan> plan = planFrom(heard).map(found -> found.noOlderThan(accepted));
             return plan.isEmpty()
@@ -52,17 +49,15 @@ record GroupRebuilder(Probe probe, List<String> nodes, Transport transport) {
     /** A replica asks every member that it learns of, and refuses to be the source if one of them has a better copy. */
     private CompletableFuture<Hearing> hearAlso(List<String> next, List<String> askedBefore, List<Standing> answered) {
         List<String> asked = Stream.concat(askedBefore.stream(), next.stream()).toList();
-        return Probes.ask(transport, next, probe)
-                .thenCompose(answers -> {
-                    Hearing heard = new Hearing(
-                            Stream.concat(answered.stream(), answers.stream()).toList());
-                    List<String> unasked = heard.namedNodes()
-                            .filter(node -> !asked.contains(node))
-                            .toList();
-                    return unasked.isEmpty() || heard.leader().isPresent()
-                            ? completedFuture(heard)
-                            : hearAlso(unasked, asked, heard.standings());
-                });
+        return Probes.ask(transport, next, probe).thenCompose(answers -> {
+            Hearing heard = new Hearing(
+                    Stream.concat(answered.stream(), answers.stream()).toList());
+            List<String> unasked =
+                    heard.namedNodes().filter(node -> !asked.contains(node)).toList();
+            return unasked.isEmpty() || heard.leader().isPresent()
+                    ? completedFuture(heard)
+                    : hearAlso(unasked, asked, heard.standings());
+        });
     }
 
     private Optional<RebuildPlan> planFrom(Hearing heard) {

@@ -1,10 +1,10 @@
 package io.tallyhouse.replication.route;
 
-import io.tallyhouse.replication.wire.LeaderRequest;
-import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.LogPoint;
+import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +37,9 @@ final class LeaderRoute {
 
     /** Names the group that is meant, if another may have had its number. */
     LeaderRequest addressed(LeaderRequest request) {
-        return identity == 0 ? request : request.toBuilder().setGroupIdentity(identity).build();
+        return identity == 0
+                ? request
+                : request.toBuilder().setGroupIdentity(identity).build();
     }
 
     Forwards forwards() {

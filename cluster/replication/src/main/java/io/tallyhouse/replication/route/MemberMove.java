@@ -9,7 +9,6 @@ import io.tallyhouse.replication.replica.Probes;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.MemberChange;
 import io.tallyhouse.replication.wire.Members;
-import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
@@ -57,10 +56,7 @@ final class MemberMove {
             return;
         }
         var _ = router.leaderStanding(group)
-                .thenCompose(leader -> Probes.ask(
-                                transport,
-                                nodes,
-                                router.probe(group))
+                .thenCompose(leader -> Probes.ask(transport, nodes, router.probe(group))
                         .thenCompose(answers -> advance(leader, answers)))
                 .exceptionally(_ -> PAUSE)
                 .thenAccept(pause -> platform.loop(group).schedule(this::step, pause));

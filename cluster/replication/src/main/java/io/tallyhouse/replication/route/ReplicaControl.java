@@ -13,7 +13,6 @@ import io.tallyhouse.replication.replica.Replica;
 import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.Members;
-import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.transport.Transport;
 import java.time.Instant;
@@ -137,10 +136,7 @@ public final class ReplicaControl implements Replicas {
                 || !leader.getCaughtUpList().containsAll(voters)) {
             return CompletableFuture.completedFuture(false);
         }
-        return Probes.ask(
-                        transport,
-                        voters.stream().map(Member::getNode).toList(),
-                        router.probe(group))
+        return Probes.ask(transport, voters.stream().map(Member::getNode).toList(), router.probe(group))
                 .thenApply(answers -> Attendance.of(voters, answers).isWhole()
                         && answers.stream().noneMatch(answer -> answer.getUnchecked() || answer.getDamaged()));
     }

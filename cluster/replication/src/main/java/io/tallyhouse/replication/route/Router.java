@@ -1,6 +1,5 @@
 package io.tallyhouse.replication.route;
 
-import io.tallyhouse.replication.wire.Probe;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,6 +17,7 @@ import io.tallyhouse.replication.replica.LocalReplicas;
 import io.tallyhouse.replication.replica.Replica;
 import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.Origin;
+import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.runtime.scheduler.Payer;
@@ -70,7 +70,10 @@ public final class Router implements Groups {
     }
 
     Probe probe(int group) {
-        return Probe.newBuilder().setGroup(group).setGroupIdentity(local.identity(group)).build();
+        return Probe.newBuilder()
+                .setGroup(group)
+                .setGroupIdentity(local.identity(group))
+                .build();
     }
 
     /** Empty if placement has not named the group. */

@@ -94,8 +94,11 @@ public record StaleReads(Router router, LocalReplicas local, Transport transport
     }
 
     private CompletableFuture<ByteString> call(String node, int group, ByteString query) {
-        LeaderRequest request =
-                LeaderRequest.newBuilder().setGroup(group).setGroupIdentity(local.identity(group)).setQuery(query).build();
+        LeaderRequest request = LeaderRequest.newBuilder()
+                .setGroup(group)
+                .setGroupIdentity(local.identity(group))
+                .setQuery(query)
+                .build();
         return transport.call(node, Service.STALE_QUERY, request.toByteString(), TIMEOUT);
     }
 

@@ -185,14 +185,19 @@ public final class BucketOwnership {
         String own = duties.bucket().address().toString();
         if (!its.isEmpty() && !its.equals(own)) {
             if (loggedPlaces.add(its)) {
-                LOG.warn("Node {} uses {}, but this node {}: correct {}", partner, its, own, StoreSettings.BUCKET.key());
+                LOG.warn(
+                        "Node {} uses {}, but this node {}: correct {}", partner, its, own, StoreSettings.BUCKET.key());
             }
             return BucketTitle.UNPROVEN;
         }
         BucketTitle claimed = report.getBucketTitle();
         if ((claimed == BucketTitle.OWNER || claimed == BucketTitle.MARKED) && !hasMarkHere(partner, report)) {
             if (loggedPlaces.add(partner)) {
-                LOG.warn("The mark of node {} is not in {} as this node finds it. If that lasts, compare their {}", partner, own, StoreSettings.BUCKET_ENDPOINT.key());
+                LOG.warn(
+                        "The mark of node {} is not in {} as this node finds it. If that lasts, compare their {}",
+                        partner,
+                        own,
+                        StoreSettings.BUCKET_ENDPOINT.key());
             }
             return BucketTitle.UNPROVEN;
         }
@@ -204,7 +209,8 @@ public final class BucketOwnership {
         return duties.bucket()
                 .readMark(MARKS + partner)
                 .map(Mark::parse)
-                .filter(found -> report.getDirectory().isEmpty() || found.directory().equals(report.getDirectory()))
+                .filter(found ->
+                        report.getDirectory().isEmpty() || found.directory().equals(report.getDirectory()))
                 .isPresent();
     }
 

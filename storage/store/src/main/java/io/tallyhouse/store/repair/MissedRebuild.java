@@ -1,8 +1,8 @@
 package io.tallyhouse.store.repair;
 
-import io.tallyhouse.model.Failure;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.store.agreement.Acceptor;
 import io.tallyhouse.store.agreement.Coordinator;

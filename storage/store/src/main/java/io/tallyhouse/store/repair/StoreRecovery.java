@@ -1,8 +1,8 @@
 package io.tallyhouse.store.repair;
 
-import io.tallyhouse.model.upgrade.Change;
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.store.agreement.Acceptor;
 import io.tallyhouse.store.agreement.BallotClock;
 import io.tallyhouse.store.agreement.Coordinator;
@@ -156,7 +156,9 @@ public final class StoreRecovery {
         if (disk.index().state().getLost()) {
             LOG.warn("The store's disk is known to be empty or old, so nobody can vouch for it");
         } else if (!isCaughtUp()) {
-            resume(holdings.aligned(), state -> beUnsure(state.setOwesGeneration(peers.gate().has(Change.VOUCH_GENERATIONS))));
+            resume(
+                    holdings.aligned(),
+                    state -> beUnsure(state.setOwesGeneration(peers.gate().has(Change.VOUCH_GENERATIONS))));
             LOG.warn("The store takes the operator's word that its disk has lost nothing");
         }
     }

@@ -36,8 +36,10 @@ public record VouchedGeneration(StoreDisk disk, Coordinator coordinator) {
         Map<String, Report> heard = Maps.filterValues(poller.reports(), report -> !report.getBadDisk());
         Set<String> intact = Sets.union(
                 Set.of(self),
-                Maps.filterValues(heard, report -> report.getStanding() != Standing.LOST).keySet());
-        if (!coordinator.placement().holderSetsOf(self).stream().allMatch(holders -> holders.isQuorum(intact::contains))) {
+                Maps.filterValues(heard, report -> report.getStanding() != Standing.LOST)
+                        .keySet());
+        if (!coordinator.placement().holderSetsOf(self).stream()
+                .allMatch(holders -> holders.isQuorum(intact::contains))) {
             return;
         }
         Set<String> silent = Sets.difference(coordinator.partners(), heard.keySet());
@@ -49,12 +51,16 @@ public record VouchedGeneration(StoreDisk disk, Coordinator coordinator) {
     /** A paused node would find the order in its socket, so the silent are sent none. */
     private boolean begin(long from, Set<String> silent, Set<String> needed) {
         coordinator.ballots().observe(from);
-        NextGeneration.Builder next = NextGeneration.newBuilder().setFrom(from).setTo(coordinator.ballots().next());
+        NextGeneration.Builder next = NextGeneration.newBuilder()
+                .setFrom(from)
+                .setTo(coordinator.ballots().next());
         return coordinator
                 .peers()
                 .askAll(
                         Sets.difference(coordinator.placement().nodes(), silent),
                         Request.newBuilder().setNextGeneration(next).build())
-                .awaitUntil(answers -> answers.keySet().containsAll(needed), coordinator.timeout().toNanos());
+                .awaitUntil(
+                        answers -> answers.keySet().containsAll(needed),
+                        coordinator.timeout().toNanos());
     }
 }

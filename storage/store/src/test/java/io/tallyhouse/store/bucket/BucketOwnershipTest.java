@@ -1,9 +1,9 @@
 package io.tallyhouse.store.bucket;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static com.google.common.io.BaseEncoding.base64;
 import static io.tallyhouse.store.StoreCluster.CLIENT;
 import static io.tallyhouse.store.StoreCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -135,7 +135,8 @@ class BucketOwnershipTest extends BucketCase {
         cluster.startAll();
         awaitOwners();
         try (LoopbackBucket originals = new LoopbackBucket()) {
-            Blob mark = new Blob(ByteString.EMPTY, Map.of("key", base64().encode("another-directory 7".getBytes(UTF_8))));
+            Blob mark =
+                    new Blob(ByteString.EMPTY, Map.of("key", base64().encode("another-directory 7".getBytes(UTF_8))));
             cluster.holders.forEach(node -> originals.put("cold/ours/owners/" + node, mark));
             set(StoreSettings.BUCKET_ENDPOINT, originals.endpoint());
 

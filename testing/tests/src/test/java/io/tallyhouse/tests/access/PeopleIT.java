@@ -1,7 +1,5 @@
 package io.tallyhouse.tests.access;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -29,6 +27,7 @@ import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.tests.client.CommandRun;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -52,6 +51,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Who did what, credentials that change or end, and sign-ins through a provider. */
 class PeopleIT {
@@ -299,15 +299,22 @@ class PeopleIT {
         trust(owner);
         CommandRun.of("backup --to", backups, "--dir", CLUSTER.directory()).json();
         Function<String, CommandRun> restoreAs = name -> CommandRun.of(
-                "restore --tenant %s --as %s --from".formatted(owner.name(), name), backups, "--dir", CLUSTER.directory());
+                "restore --tenant %s --as %s --from".formatted(owner.name(), name),
+                backups,
+                "--dir",
+                CLUSTER.directory());
         Access.Credential trust = owner.access().credentials().getLast();
 
         assertThat(restoreAs.apply("trusting").err()).contains("The people of " + PROVIDER.issuer() + " can sign in");
         owner.access().revoke(trust.credential());
         assertThat(restoreAs.apply("wary").err()).contains("The credential " + trust.credential() + " was left out");
 
-        assertThat(CLUSTER.admin().access("trusting").credentials()).extracting(Access.Credential::trust).containsExactly(null, trust.trust());
-        assertThat(CLUSTER.admin().access("wary").credentials()).extracting(Access.Credential::credential).containsExactly("default");
+        assertThat(CLUSTER.admin().access("trusting").credentials())
+                .extracting(Access.Credential::trust)
+                .containsExactly(null, trust.trust());
+        assertThat(CLUSTER.admin().access("wary").credentials())
+                .extracting(Access.Credential::credential)
+                .containsExactly("default");
     }
 
     private static String trust(Tenant tenant) {

@@ -143,7 +143,8 @@ class BucketTierIT {
             spare.start("BucketTierIT-spare");
             CommandRun partial = withBucket("restore --resume --from " + PLACE + " --dir", spare.directory());
             assertThat(partial.err()).contains(".parquet is left out", "does not match its checksum");
-            assertThat(Clicks.readIds(spare.client().tenant(credentials).table(name("small")))).containsExactly(7L);
+            assertThat(Clicks.readIds(spare.client().tenant(credentials).table(name("small"))))
+                    .containsExactly(7L);
         } finally {
             spare.close(false);
         }

@@ -1,13 +1,12 @@
 package io.tallyhouse.tests.backup;
 
-import static org.assertj.core.api.Assertions.tuple;
-import java.time.Duration;
 import static io.tallyhouse.tests.backup.BackupCase.assertSound;
 import static io.tallyhouse.tests.backup.BackupCase.name;
 import static io.tallyhouse.tests.backup.BackupCase.noise;
 import static io.tallyhouse.tests.backup.BackupCase.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.backup.repository.Backup;
@@ -30,6 +29,7 @@ import io.tallyhouse.tests.client.CommandRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -188,7 +188,9 @@ class PartialRestoreIT {
         long expiresAtMs = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
         access.alter("default", new Access.Terms("read", List.of("read:marts"), null, expiresAtMs));
         backUp();
-        String earlier = Repository.open(new DirectoryStorage(backups)).choose(Optional.empty()).name();
+        String earlier = Repository.open(new DirectoryStorage(backups))
+                .choose(Optional.empty())
+                .name();
         access.revoke("revoked");
         access.alter("narrowed", new Access.Terms("read", null, null, null));
         CLUSTER.admin().suspend(tenant.name());
@@ -201,8 +203,14 @@ class PartialRestoreIT {
         assertThat(run.json().required("credentials")).hasSize(2);
         assertThat(run.err()).contains("The credential revoked was left out");
         assertThat(CLUSTER.admin().access("narrow").credentials())
-                .extracting(Access.Credential::credential, Access.Credential::role, Access.Credential::grants, Access.Credential::expiresAtMs)
-                .containsExactlyInAnyOrder(tuple("default", "read", List.of("read:marts"), expiresAtMs), tuple("narrowed", "read", null, null));
+                .extracting(
+                        Access.Credential::credential,
+                        Access.Credential::role,
+                        Access.Credential::grants,
+                        Access.Credential::expiresAtMs)
+                .containsExactlyInAnyOrder(
+                        tuple("default", "read", List.of("read:marts"), expiresAtMs),
+                        tuple("narrowed", "read", null, null));
         assertThat(CLUSTER.admin().tenant("narrow").orElseThrow().state()).isEqualTo("suspended");
     }
 

@@ -1,12 +1,5 @@
 package io.tallyhouse.tests.backup;
 
-import io.tallyhouse.backup.wire.SavedShard;
-import io.tallyhouse.backup.wire.BackupManifest;
-import io.tallyhouse.backup.repository.ShardPacks;
-import io.tallyhouse.backup.repository.DirectoryStorage;
-import io.tallyhouse.backup.repository.Backup;
-import io.tallyhouse.backup.repository.Repository;
-import java.util.Optional;
 import static io.tallyhouse.harness.TestCluster.PATIENCE;
 import static io.tallyhouse.tests.backup.BackupCase.assertSound;
 import static io.tallyhouse.tests.backup.BackupCase.name;
@@ -18,6 +11,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.DirectoryStorage;
+import io.tallyhouse.backup.repository.Repository;
+import io.tallyhouse.backup.repository.ShardPacks;
+import io.tallyhouse.backup.wire.BackupManifest;
+import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.client.MeteredUsage;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
@@ -29,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -161,7 +161,8 @@ class SplitShardsIT {
     }
 
     /** So does the command of release 0.5.0, which also looks for each shard's objects under that shard's number. */
-    private void assertRestoresWithoutBeingToldOfSplits(TenantCredentials credentials, List<Long> rows) throws Exception {
+    private void assertRestoresWithoutBeingToldOfSplits(TenantCredentials credentials, List<Long> rows)
+            throws Exception {
         Repository repository = Repository.open(new DirectoryStorage(backups));
         Backup backup = repository.choose(Optional.empty());
         BackupManifest.Builder manifest = backup.manifest().toBuilder();
@@ -173,10 +174,12 @@ class SplitShardsIT {
         TestCluster target = BackupCase.cluster(1, 1);
         try {
             target.start("SplitShardsIT-untold");
-            CommandRun.of("restore --resume --from", backups, "--dir", target.directory()).json();
+            CommandRun.of("restore --resume --from", backups, "--dir", target.directory())
+                    .json();
             Tenant revived = target.client().tenant(credentials);
             assertHolds(revived, rows);
-            IntStream.range(0, 12).forEach(number -> Clicks.create(revived, "new" + number).append(Clicks.rows(1)));
+            IntStream.range(0, 12)
+                    .forEach(number -> Clicks.create(revived, "new" + number).append(Clicks.rows(1)));
         } finally {
             target.close(false);
         }
