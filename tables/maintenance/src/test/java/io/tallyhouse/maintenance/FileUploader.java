@@ -9,14 +9,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.avro.DataWriter;
+import org.apache.iceberg.data.orc.GenericOrcWriter;
 import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.DeleteSchemaUtil;
 import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.orc.ORC;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.types.TypeUtil;
 
@@ -102,6 +109,11 @@ public final class FileUploader {
 
     /** In any schema, whether or not it is the table's. */
     public FileEntry parquet(Schema schema, List<Record> rows) {
+        return parquet(schema, rows, Map.of());
+    }
+
+    /** @param properties of Iceberg's writer */
+    public FileEntry parquet(Schema schema, List<Record> rows, Map<String, String> properties) {
         warehouse.catalog.commits().allowWrites(table.ref, CREDENTIALS);
         String path = nextPath();
         try {
@@ -109,6 +121,7 @@ public final class FileUploader {
                             new TableFileIO(warehouse.store, table.id).newOutputFile(TablePaths.uri(table.id, path)))
                     .schema(schema)
                     .set("write.parquet.compression-codec", "zstd")
+.setAll(properties)
                     .createWriterFunc(GenericParquetWriter::create)
                     .build();
             try (file) {
@@ -122,6 +135,29 @@ public final class FileUploader {
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
+    }
+
+    /** In Avro or ORC. */
+    public FileEntry inFormat(FileFormat format, Schema schema, List<Record> rows) throws IOException {
+        return bytes(written(format, schema, rows), rows.size()).toBuilder()
+                .setFormat(format.name())
+                .build();
+    }
+
+    public static byte[] written(FileFormat format, Schema schema, List<Record> rows) throws IOException {
+        InMemoryOutputFile file = new InMemoryOutputFile("/rows");
+        try (FileAppender<Record> writer = format == FileFormat.AVRO
+                ? Avro.write(file)
+                        .schema(schema)
+                        .createWriterFunc(DataWriter::create)
+                        .build()
+                : ORC.write(file)
+                        .schema(schema)
+                        .createWriterFunc(GenericOrcWriter::buildWriter)
+                        .build()) {
+            writer.addAll(rows);
+        }
+        return file.toByteArray();
     }
 
     private String nextPath() {

@@ -110,6 +110,14 @@ public final class StockTable {
         return file;
     }
 
+    /** As a backup of release 0.6.0 brings files back, with whatever their writers stated. */
+    public void appendUnproved(FileEntry... files) {
+        Commit commit = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.newBuilder().setOperation(Operation.APPEND))
+                .build();
+        catalog.commits().commitFromBackup(id, commit, List.of(List.of(files)));
+    }
+
     /** One file and one commit for each id. */
     public List<FileEntry> appendEach(long from, long until) {
         return LongStream.range(from, until).mapToObj(this::append).toList();

@@ -88,7 +88,7 @@ final class CommitJson {
                 throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal));
             }
             try {
-                noteUpload(file, table, entry, receipts, numbering, commit);
+                noteUpload(file, table, layout, entry, receipts, numbering, commit);
             } catch (RequestException refusal) {
                 throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal));
             }
@@ -137,6 +137,7 @@ final class CommitJson {
     private static void noteUpload(
             FlatFields file,
             TableId table,
+            TableLayout layout,
             FileEntry entry,
             UploadReceipts receipts,
             Supplier<Long> numbering,
@@ -149,10 +150,10 @@ final class CommitJson {
             throw Failure.FORBIDDEN.because("the %s gives a size of %d bytes, not %d"
                     .formatted(UploadReceipts.FIELD, receipt.getSizeBytes(), entry.getSizeBytes()));
         }
-        KnownUploads.of(entry, receipt, numbering)
+        KnownUploads.of(entry, receipt, layout, numbering)
                 .ifPresentOrElse(
                         commit::addKnownUploads,
-                        () -> KnownUploads.ofOtherColumns(entry, receipt).ifPresent(commit::addUploadsOfOtherColumns));
+                        () -> KnownUploads.ofOtherColumns(entry, receipt, layout).ifPresent(commit::addUploadsOfOtherColumns));
     }
 
     private static Operation operation(String name) {

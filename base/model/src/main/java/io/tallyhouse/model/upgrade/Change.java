@@ -55,6 +55,7 @@ public enum Change {
     DISCARDS_ON_PROOF(Level.SEVEN, "a split's parent keeping its rows until the child is known to have them"),
     VOUCH_GENERATIONS(Level.SEVEN, "a vouch beginning a generation of the store"),
     BUCKET_MARK_IN_REPORTS(Level.SEVEN, "telling partners which mark in the bucket a title rests on"),
+    PROVED_STATISTICS(Level.SEVEN, "marking the files whose statistics their commit has proved"),
     ;
 
     private final Level level;

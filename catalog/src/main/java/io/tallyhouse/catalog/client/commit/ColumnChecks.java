@@ -7,6 +7,9 @@ import io.tallyhouse.data.columns.NewFileIds;
 import io.tallyhouse.data.columns.StatedMetrics;
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.decoder.ReaderProcesses;
+import io.tallyhouse.data.decoder.UnreadableFileException;
+import io.tallyhouse.data.filing.MisfiledRows;
 import io.tallyhouse.data.formats.StoredTypes;
 import io.tallyhouse.data.maps.RepeatedKeys;
 import io.tallyhouse.data.parquet.NewFileTypes;
@@ -29,18 +32,22 @@ import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.LargeWork;
+import io.tallyhouse.data.pruning.PartitionFit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +60,18 @@ final class ColumnChecks {
     private static final int LARGE_SCHEMAS_ON_NODE = 4;
     private static final int SEARCHES_ON_NODE = 2;
 
-    /** @param credible those of the file's statistics by which a filter may skip it */
-    private record Finding(List<ColumnMetrics> credible, boolean mayRepeatKeys) {}
+    /** A commit of Avro or ORC files must not take as long as writing them did. Removals have no such limit. */
+    private static final long MAX_SEARCHED_ROWS = 10_000_000;
+
+    /**
+     * @param statistics those of the file's by which a filter may skip it
+     * @param mayBeMisfiled only its rows can tell whether they are in its partition
+     */
+    private record Finding(List<ColumnMetrics> statistics, boolean isProved, boolean mayRepeatKeys, boolean mayBeMisfiled) {
+        void applyTo(FileEntry.Builder file) {
+            file.clearColumns().addAllColumns(statistics).setStatisticsProved(isProved && file.getStatisticsProved());
+        }
+    }
 
     private interface OnPassed {
         void accept(FileEntry file, long schemaDigest, boolean hasOwnIds);
@@ -65,10 +82,13 @@ final class ColumnChecks {
     private final LargeWork usualSchemas = new LargeWork(USUAL_SCHEMAS_ON_NODE);
     private final LargeWork largeSchemas = new LargeWork(LARGE_SCHEMAS_ON_NODE);
     private final LargeWork searches = new LargeWork(SEARCHES_ON_NODE);
-    private final RepeatedKeys repeatedKeys = new RepeatedKeys();
+    private final ReaderProcesses readers;
+    private final RepeatedKeys repeatedKeys;
     private final PassedFooters passed;
 
-    ColumnChecks(Tables tables, PassedFooters passed) {
+    ColumnChecks(Tables tables, PassedFooters passed, ReaderProcesses readers) {
+        this.readers = readers;
+        this.repeatedKeys = new RepeatedKeys(readers);
         this.passed = passed;
         this.tables = tables;
     }
@@ -129,7 +149,7 @@ final class ColumnChecks {
             ObjectStore store,
             Supplier<TableLayout> layout) {
         List<FileEntry> entries = files.stream().map(Addition.Builder::getFile).toList();
-        if (entries.stream().noneMatch(file -> Footers.hasTableColumns(file) || isAvroOrOrc(file))) {
+        if (entries.stream().allMatch(file -> file.getKind() == FileKind.POSITION_DELETES)) {
             return;
         }
         // This may wait for the table's shard, so it must not hold a place.
@@ -149,18 +169,38 @@ final class ColumnChecks {
                                 object -> check(table, rules, entries.get(index), store, object, onPassed))))
                 .toList();
         IntStream.range(0, files.size())
-                .forEach(index -> files.get(index)
-                        .getFileBuilder()
-                        .clearColumns()
-                        .addAllColumns(findings.get(index).credible()));
-        List<FileEntry> withMaps = IntStream.range(0, files.size())
-                .filter(index -> findings.get(index).mayRepeatKeys())
+                .forEach(index -> findings.get(index).applyTo(files.get(index).getFileBuilder()));
+        Function<Predicate<Finding>, List<FileEntry>> which = test -> IntStream.range(0, files.size())
+                .filter(index -> test.test(findings.get(index)))
                 .mapToObj(entries::get)
                 .toList();
-        if (!withMaps.isEmpty()) {
-            try (LargeWork.Place place = searches.placeFor(table.tenant())) {
+        List<FileEntry> withMaps = which.apply(Finding::mayRepeatKeys);
+        List<FileEntry> unplaced = which.apply(Finding::mayBeMisfiled);
+        try (LargeWork.Place place = searches.placeFor(table.tenant())) {
+            if (!withMaps.isEmpty()) {
                 place.take();
                 repeatedKeys.refuseIn(withMaps, store, table, rules.definition(), rules.schema());
+            }
+            if (!unplaced.isEmpty()) {
+                place.take();
+                refuseMisfiled(unplaced, new MisfiledRows(readers, store, table, rules.layout()), rules);
+            }
+        }
+    }
+
+    private static void refuseMisfiled(List<FileEntry> files, MisfiledRows search, Rules rules) {
+        long rows = 0;
+        for (FileEntry file : files) {
+            try {
+                search.firstIn(file, rules.fit(file)).ifPresent(problem -> {
+                    throw Failure.INVALID.because(problem);
+                });
+            } catch (UnreadableFileException _) {
+                // A commit may have files that only other engines can decode.
+            }
+            rows += file.getRecordCount();
+            if (rows >= MAX_SEARCHED_ROWS) {
+                return;
             }
         }
     }
@@ -173,7 +213,7 @@ final class ColumnChecks {
     private Finding check(
             TableId table, Rules rules, FileEntry file, ObjectStore store, StoredObject object, OnPassed onPassed) {
         String location = TablePaths.uri(table, file.getPath());
-        Finding nothing = new Finding(file.getColumnsList(), false);
+        Finding nothing = new Finding(file.getColumnsList(), false, false, false);
         try (LargeWork.Place usual = usualSchemas.placeFor(table.tenant());
                 LargeWork.Place large = largeSchemas.placeFor(table.tenant())) {
             AtomicBoolean readsValues = new AtomicBoolean();
@@ -190,22 +230,26 @@ final class ColumnChecks {
                         .map(footer -> {
                             StoredColumn identified = rules.check(footer, source, file, location);
                             if (identified == null) {
-                                return new Finding(List.of(), false);
+                                return new Finding(List.of(), true, false, false);
                             }
                             if (!readsValues.get()) {
                                 onPassed.accept(
                                         file, footer.digest(), rules.forNewRows() && identified.equals(footer.root()));
                             }
                             return new Finding(
-                                    StatedMetrics.credible(file, footer.metrics(), identified),
-                                    footer.mayRepeatKeys() && rules.forNewRows() && file.getKind() == FileKind.DATA);
+                                    StatedMetrics.proved(file, footer.metrics(), identified),
+ true,
+                                    footer.mayRepeatKeys() && rules.forNewRows() && file.getKind() == FileKind.DATA,
+ rules.places(file) && !rules.fit(file).isShownBy(footer.metrics().byId(identified), file));
                         })
                         .orElse(nothing);
             }
             if (isAvroOrOrc(file) && isDoubtful(rules.definition())) {
                 rules.check(NewFileTypes.read(source, file, location), file, location);
             }
-            return nothing;
+            return file.getKind() == FileKind.POSITION_DELETES
+                    ? nothing
+                    : new Finding(List.of(), false, false, isAvroOrOrc(file) && rules.places(file));
         }
     }
 
@@ -252,11 +296,20 @@ final class ColumnChecks {
         return new Rules(
                 definition,
                 schema,
-                now.specs(),
+                specs(change, now, schema),
                 TableColumns.of(schema, names),
                 new NewFileIds(schema, names),
                 forNewRows,
                 mayHaveHadOtherTypes(definition) && (forNewRows || commit.getCopiedUnderSchemaId() != schemaId));
+    }
+
+    private static Map<Integer, PartitionSpec> specs(DefinitionChange change, TableLayout now, Schema schema) {
+        Map<Integer, PartitionSpec> specs = new HashMap<>(now.specs());
+        change.getAddedPartsList().stream()
+                .filter(added -> added.getKind() == DefinitionPart.Kind.SPEC)
+                .forEach(spec -> specs.put(
+                        spec.getId(), JsonUtil.parse(spec.getJson(), json -> PartitionSpecParser.fromJson(schema, json))));
+        return specs;
     }
 
     private Schema schema(TableId table, DefinitionChange change, TableLayout now, int id) {
@@ -306,6 +359,20 @@ final class ColumnChecks {
             if (checksTypes) {
                 new NewFileTypes(schema, columns).requireFit(stored, file, spec(file.getSpecId()), location);
             }
+        }
+
+        /** Compaction's copies stay in the partitions of their originals. */
+        boolean places(FileEntry file) {
+            return forNewRows && PartitionFit.concerns(file) && !fit(file).isAlwaysRight();
+        }
+
+        PartitionFit fit(FileEntry file) {
+            return new PartitionFit(spec(file.getSpecId()), schema);
+        }
+
+        TableLayout layout() {
+            return new TableLayout(
+                    definition.toBuilder().setCurrentSchemaId(schema.schemaId()).clearView().build(), schema, specs, Map.of());
         }
 
         private void checkNames(StoredColumn root, String location) {

@@ -82,6 +82,14 @@ final class CommitPlan {
         }
     }
 
+    /** Each file will be a known upload, be attached or pass {@link ColumnChecks}, which takes the mark off if it must. */
+    void markProved(boolean isAllowed) {
+        for (Addition.Builder addition : additions.values()) {
+            FileEntry.Builder file = addition.getFileBuilder();
+            file.setStatisticsProved(isAllowed && file.getColumnsCount() > 0);
+        }
+    }
+
     /** Puts the content of attached files into their additions, and returns those. */
     List<Addition.Builder> attach(Attachments attachments) {
         List<Addition.Builder> attached = new ArrayList<>();

@@ -20,6 +20,8 @@ import io.tallyhouse.catalog.protocol.tables.TableCommand;
 import io.tallyhouse.catalog.protocol.tables.TableQuery;
 import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.catalog.protocol.tables.Target;
+import io.tallyhouse.data.decoder.ReaderProcesses;
+import io.tallyhouse.data.filing.MisfiledRows;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Steps;
@@ -57,6 +59,10 @@ public final class Committer implements Commits {
     /** A check is repeated only if a file was added, removed, expired and collected while it ran. */
     private static final int MAX_CHECKS = 5;
 
+    /** It sizes each reader process's heap as if there were this many. */
+    private static final int HEAP_SHARES = 8;
+
+    private final ReaderProcesses readers = new ReaderProcesses(HEAP_SHARES);
     private final ShardClient shards;
     private final StoreChecks store;
     private final Rechecks rechecks;
@@ -79,7 +85,7 @@ public final class Committer implements Commits {
         this.store = store;
         this.rechecks = new Rechecks(shards, store);
         PassedFooters passed = new PassedFooters();
-        this.columns = new ColumnChecks(tables, passed);
+        this.columns = new ColumnChecks(tables, passed, readers);
         this.samples = new SampledFooters(tables, store, columns, passed);
         this.tables = tables;
         this.pins = pins;
@@ -159,9 +165,11 @@ public final class Committer implements Commits {
                             TableCommand.Land.newBuilder().setHeader(new CommitPlan(removal.withoutFiles()).header(0));
                     // It adds no file that could depend on a name.
                     land.getHeaderBuilder().setNamesCheckedVersion(Long.MAX_VALUE);
+                    RemovedPartitions removed = new RemovedPartitions(tables, table.id(), layout, removal);
+                    removed.requireNoStrayRow(new MisfiledRows(readers, store.store(), table.id(), layout));
                     StagedCommit stage = new StagedCommit(shards, table, random);
                     CommitParts parts = new CommitParts(CommitParts.CHANGES, stage::add);
-                    new RemovedPartitions(tables, table.id(), layout, removal).addTo(parts);
+                    removed.addTo(parts);
                     return shards.execute(command(target(table)).setLand(stage.finish(land, parts.last())))
                             .getResult();
                 }));
@@ -305,6 +313,7 @@ public final class Committer implements Commits {
         TableId table = named.id();
         boolean repeated = checkedAtIndex != 0;
         CommitPlan plan = new CommitPlan(repeated ? rechecks.checkRenderings(table, commit) : commit).by(named.actor());
+        plan.markProved(shards.has(Change.PROVED_STATISTICS));
         Attachments attachments = new Attachments(commit, random);
         List<FileChanges.Addition.Builder> attached = plan.attach(attachments);
         boolean concernAll = columns.concernAll(table, commit, repeated);

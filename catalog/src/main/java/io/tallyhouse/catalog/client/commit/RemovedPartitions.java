@@ -1,6 +1,8 @@
 package io.tallyhouse.catalog.client.commit;
 
 import io.tallyhouse.catalog.protocol.tables.FileChanges.Removal;
+import io.tallyhouse.data.filing.MisfiledRows;
+import io.tallyhouse.data.filing.StrayRows;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.data.pruning.PartitionFilter;
 import io.tallyhouse.model.Failure;
@@ -19,6 +21,7 @@ import io.tallyhouse.model.catalog.Tables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -28,20 +31,31 @@ import org.apache.iceberg.StructLike;
 record RemovedPartitions(Tables tables, TableId table, TableLayout layout, PartitionRemoval removal) {
     private static final int PAGE_FILES = 3_000;
 
+    /** Entries with their statistics are many times as large. */
+    private static final int MEASURED_PAGE_FILES = 500;
+
+    /** A filter picks partitions, but is about rows. This comes before the stage, for which the table's writers wait. */
+    void requireNoStrayRow(MisfiledRows search) {
+        if (!removal.filterJson().isEmpty()) {
+            StrayRows strays = new StrayRows(search, Filter.parse(filterSchema(), removal.filterJson()));
+            forEachPage(FileScan.newBuilder().setLimit(MEASURED_PAGE_FILES), strays::refuseIn);
+        }
+    }
+
     void addTo(CommitParts parts) {
+        forEachPage(
+                FileScan.newBuilder().setWithoutStatistics(true).setLimit(PAGE_FILES),
+                files -> files.forEach(file -> parts.add(Removal.newBuilder().setPath(file.getPath()).build())));
+    }
+
+    private void forEachPage(FileScan.Builder scan, Consumer<List<FileEntry>> action) {
         Predicate<FileEntry> goes = removal.filterJson().isEmpty() ? _ -> true : whollyMatched();
-        FileScan.Builder scan = FileScan.newBuilder()
-                .setSnapshotId(removal.withoutFiles().getReadSnapshotId())
+        scan.setSnapshotId(removal.withoutFiles().getReadSnapshotId())
                 .setFilterJson(removal.filterJson())
-                .setFilterSchemaId(removal.filterSchemaId())
-                .setWithoutStatistics(true)
-                .setLimit(PAGE_FILES);
+                .setFilterSchemaId(removal.filterSchemaId());
         do {
             FilePage page = tables.files(TableRef.byId(table), scan.build());
-            page.getFilesList().stream()
-                    .filter(goes)
-                    .forEach(file -> parts.add(
-                            Removal.newBuilder().setPath(file.getPath()).build()));
+            action.accept(page.getFilesList().stream().filter(goes).toList());
             scan.setPageToken(page.getNextPageToken());
         } while (!scan.getPageToken().isEmpty());
     }

@@ -31,7 +31,9 @@ final class ChunkBounds {
                 columns.get(place).add(own);
             }
         }
-        FileEntry.Builder bounds = FileEntry.newBuilder().setRecordCount(1);
+        FileEntry.Builder bounds = FileEntry.newBuilder()
+.setRecordCount(1)
+.setStatisticsProved(entries.stream().allMatch(entry -> EntrySketch.hasProvedStatistics(entry.encoded())));
         for (Column column : columns) {
             if (column.files == entries.size()) {
                 bounds.addColumnsBuilder()

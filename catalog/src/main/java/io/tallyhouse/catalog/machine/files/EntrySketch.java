@@ -24,6 +24,7 @@ public final class EntrySketch {
                     case FileEntry.RECORD_COUNT_FIELD_NUMBER -> sketch.setRecordCount(in.readInt64());
                     case FileEntry.REMOVED_SNAPSHOT_FIELD_NUMBER -> sketch.setRemovedSnapshot(in.readInt64());
                     case FileEntry.NEWEST_ROW_NUMBER_FIELD_NUMBER -> sketch.setNewestRowNumber(in.readInt64());
+                    case FileEntry.STATISTICS_PROVED_FIELD_NUMBER -> sketch.setStatisticsProved(in.readBool());
                     case FileEntry.COLUMNS_FIELD_NUMBER -> readColumn(in, fieldIds, sketch);
                     case FileEntry.SPLIT_OFFSETS_FIELD_NUMBER -> readOffsets(in, sketch);
                     default -> in.skipField(tag);
@@ -33,6 +34,21 @@ public final class EntrySketch {
             throw new IllegalStateException("a file's entry is damaged", damage);
         }
         return sketch.build();
+    }
+
+    static boolean hasProvedStatistics(ByteString encoded) {
+        CodedInputStream in = encoded.newCodedInput();
+        try {
+            for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+                if (WireFormat.getTagFieldNumber(tag) == FileEntry.STATISTICS_PROVED_FIELD_NUMBER) {
+                    return in.readBool();
+                }
+                in.skipField(tag);
+            }
+        } catch (IOException damage) {
+            throw new IllegalStateException("a file's entry is damaged", damage);
+        }
+        return false;
     }
 
     /** The same entry without its columns and split offsets. */

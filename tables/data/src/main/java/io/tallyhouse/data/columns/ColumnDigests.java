@@ -9,25 +9,24 @@ import java.nio.ByteOrder;
 
 /**
  * Digests one column's statistics after another, alike for a footer and for a commit. Each is begun, may be given its two
- * bounds, and is ended. Receipts carry these between releases, so the bytes that are hashed must not change.
+ * bounds, and is ended. Receipts carry these between releases, so a change of the bytes that are hashed costs
+ * each commit a read of its footers while releases are mixed.
  */
 public final class ColumnDigests {
+    static final long UNCOUNTED = -1;
+
+    private static final long UNFILTERED = -2;
     private static final int USUAL_BYTES = 64;
 
     private ByteBuffer input = ByteBuffer.allocate(USUAL_BYTES).order(ByteOrder.LITTLE_ENDIAN);
 
-    /** Of a column of which nothing is known. */
-    public int ofBare(int fieldId) {
-        return begin(fieldId, false, 0).end();
+    /** Of a column in a list or a map, for which a commit may state anything. */
+    public int ofUnfiltered(int fieldId) {
+        return begin(fieldId, UNFILTERED, false).end();
     }
 
-    public ColumnDigests begin(int fieldId, boolean countsNulls, long nulls) {
-        input.clear().putInt(fieldId).put(truth(countsNulls)).put(truth(countsNulls && nulls == 0));
-        return this;
-    }
-
-    public ColumnDigests beginBounds(boolean hasOnlyNullsAndNans) {
-        input.put(truth(hasOnlyNullsAndNans));
+    public ColumnDigests begin(int fieldId, long nulls, boolean hasOnlyNullsAndNans) {
+        input.clear().putInt(fieldId).putLong(nulls).put((byte) (hasOnlyNullsAndNans ? 1 : 0));
         return this;
     }
 
@@ -70,9 +69,5 @@ public final class ColumnDigests {
                     .put(input.flip());
         }
         return input;
-    }
-
-    private static byte truth(boolean value) {
-        return (byte) (value ? 1 : 0);
     }
 }

@@ -9,26 +9,26 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The values and nulls that a Parquet footer shows each column to have. A row group without statistics adds nothing, so the
- * file may have more.
- */
+/** What a Parquet footer proves of each column's values and nulls. It proves nothing until all its row groups are read. */
 public final class FooterMetrics {
     /** Iceberg's writers measure this many columns by default. */
     private static final int USUAL_COLUMNS = 100;
 
     private static final Comparator<Identified> BY_ID = Comparator.comparingInt(Identified::id);
 
-    private record Identified(int id, @Nullable ShownColumn shown) {}
+    private record Identified(int id, boolean isRepeated, @Nullable ShownColumn shown) {}
 
     private final Elements nodes;
     private final int[] leaves;
     private final @Nullable ShownColumn[] byNode;
+    private boolean isWhole;
 
     FooterMetrics(FooterSchema schema) {
         nodes = schema.nodes();
@@ -46,35 +46,50 @@ public final class FooterMetrics {
     void add(int leaf, ThriftStruct chunk) {
         ThriftStruct details = chunk.struct(ColumnChunk._Fields.META_DATA);
         ThriftStruct statistics = details == null ? null : details.struct(ColumnMetaData._Fields.STATISTICS);
-        if (statistics != null) {
-            int node = leaves[leaf];
-            ShownColumn known = byNode[node];
-            ShownColumn column = known == null ? new ShownColumn(nodes.struct(node)) : known;
-            byNode[node] = column;
-            column.add(statistics);
-        }
+        int node = leaves[leaf];
+        ShownColumn known = byNode[node];
+        ShownColumn column = known == null ? new ShownColumn(nodes.struct(node)) : known;
+        byNode[node] = column;
+        column.add(details == null ? 1 : details.number(ColumnMetaData._Fields.NUM_VALUES), statistics);
     }
 
-    /** In the form of a table's statistics, by the field ids in this tree of the footer's columns. */
-    Map<Integer, ColumnMetrics> byId(StoredColumn root) {
+    void endRowGroups() {
+        isWhole = true;
+    }
+
+    /**
+     * In the form of a table's statistics, by the field ids in this tree of the footer's columns. Numbers take eight bytes.
+     * Columns in lists and maps are left out.
+     */
+    public Map<Integer, ColumnMetrics> byId(StoredColumn root) {
         Map<Integer, ColumnMetrics> byId = new HashMap<>();
         for (Identified column : inOrderOfIds(root)) {
             ShownColumn shown = column.shown();
-            byId.put(column.id(), shown == null ? ColumnMetrics.getDefaultInstance() : shown.toMetrics(column.id()));
+            if (!column.isRepeated()) {
+                byId.put(column.id(), shown == null ? ColumnMetrics.getDefaultInstance() : shown.toMetrics(column.id()));
+            }
         }
         return byId;
     }
 
-    /** For each of the first columns, the digest of what a usual writer states, or of its bare id if nothing is shown. */
+    Set<Integer> repeatedIds(StoredColumn root) {
+        return inOrderOfIds(root).stream()
+                .filter(Identified::isRepeated)
+                .map(Identified::id)
+                .collect(Collectors.toSet());
+    }
+
+    /** For each of the first columns, the digest of what a usual writer states. */
     void digest(StoredColumn root, IntConsumer digested) {
         ColumnDigests digests = new ColumnDigests();
         List<Identified> columns = inOrderOfIds(root);
         for (int position = 0, left = USUAL_COLUMNS; position < columns.size() && left > 0; position++) {
-            int id = columns.get(position).id();
-            ShownColumn shown = columns.get(position).shown();
+            Identified column = columns.get(position);
+            ShownColumn shown = column.shown();
             // Of columns that share an id, the last counts.
-            if (position + 1 == columns.size() || columns.get(position + 1).id() != id) {
-                digested.accept(shown == null ? digests.ofBare(id) : shown.digest(id, digests));
+            boolean counts = position + 1 == columns.size() || columns.get(position + 1).id() != column.id();
+            if (counts && (shown != null || column.isRepeated())) {
+                digested.accept(shown == null ? digests.ofUnfiltered(column.id()) : shown.digest(column.id(), digests));
                 left--;
             }
         }
@@ -94,7 +109,7 @@ public final class FooterMetrics {
             if (!column.children().isEmpty()) {
                 collect(column, isRepeated || !column.type().equals(StoredColumn.STRUCT), columns);
             } else if (column.id() != null) {
-                columns.add(new Identified(column.id(), isRepeated ? null : byNode[column.node()]));
+                columns.add(new Identified(column.id(), isRepeated, isRepeated || !isWhole ? null : byNode[column.node()]));
             }
         }
     }

@@ -64,6 +64,10 @@ public final class Footers {
     /** @param footerBytes zero if the object does not end as a Parquet file does */
     private record Glance(Optional<Stored> schema, int footerBytes) {}
 
+    public interface Content {
+        byte[] read(long offset, int length);
+    }
+
     private Footers() {}
 
     /** Whether the file is plain Parquet whose columns are the table's. */
@@ -84,20 +88,23 @@ public final class Footers {
      * @param beforeLargeRead runs before a schema is read that may take many megabytes. Nothing is held meanwhile
      */
     public static Optional<Stored> schema(ObjectStore store, StoredObject object, Runnable beforeLargeRead) {
-        Glance first = glance(store, object);
+        return schema((offset, length) -> read(store, object, offset, length), object.size(), beforeLargeRead);
+    }
+
+    public static Optional<Stored> schema(Content file, long sizeBytes, Runnable beforeLargeRead) {
+        Glance first = glance(file, sizeBytes);
         if (first.schema().isPresent() || first.footerBytes() == 0) {
             return first.schema();
         }
         beforeLargeRead.run();
-        return decode(footerStart(store, object, first.footerBytes(), MAX_SCHEMA_BYTES), Integer.MAX_VALUE);
+        return decode(footerStart(file, sizeBytes, first.footerBytes(), MAX_SCHEMA_BYTES), Integer.MAX_VALUE);
     }
 
-    private static Glance glance(ObjectStore store, StoredObject object) {
-        int tailBytes = (int) Math.min(TAIL_BYTES, object.size());
-        byte[] tail =
-                tailBytes < TRAILER_BYTES ? new byte[0] : read(store, object, object.size() - tailBytes, tailBytes);
+    private static Glance glance(Content file, long sizeBytes) {
+        int tailBytes = (int) Math.min(TAIL_BYTES, sizeBytes);
+        byte[] tail = tailBytes < TRAILER_BYTES ? new byte[0] : file.read(sizeBytes - tailBytes, tailBytes);
         int length = footerLength(tail);
-        if (length <= 0 || length > object.size() - TRAILER_BYTES) {
+        if (length <= 0 || length > sizeBytes - TRAILER_BYTES) {
             return new Glance(Optional.empty(), 0);
         }
         if (length > USUAL_FOOTER_BYTES) {
@@ -106,12 +113,12 @@ public final class Footers {
         return new Glance(
                 length <= tail.length - TRAILER_BYTES
                         ? decodeEnd(tail, length, USUAL_COLUMNS)
-                        : decode(footerStart(store, object, length, length), USUAL_COLUMNS),
+                        : decode(footerStart(file, sizeBytes, length, length), USUAL_COLUMNS),
                 length);
     }
 
-    private static byte[] footerStart(ObjectStore store, StoredObject object, int footerBytes, int maxBytes) {
-        return read(store, object, object.size() - TRAILER_BYTES - footerBytes, Math.min(footerBytes, maxBytes));
+    private static byte[] footerStart(Content file, long sizeBytes, int footerBytes, int maxBytes) {
+        return file.read(sizeBytes - TRAILER_BYTES - footerBytes, Math.min(footerBytes, maxBytes));
     }
 
     /** Empty unless these last bytes of a file hold its whole footer. */
@@ -185,6 +192,7 @@ public final class Footers {
                     for (int left = wire.nextList(); left > 0; left--) {
                         readRowGroup(tape, metrics);
                     }
+                    metrics.endRowGroups();
                 } else {
                     wire.skip(type, MAX_SKIPPED_DEPTH);
                 }

@@ -1,8 +1,11 @@
 package io.tallyhouse.data.columns;
 
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.KnownUpload;
+import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.store.Receipt;
+import io.tallyhouse.data.pruning.PartitionFit;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -15,22 +18,34 @@ public final class KnownUploads {
      *
      * @param numbering of the schema that the commit is for
      */
-    public static Optional<KnownUpload> of(FileEntry entry, Receipt receipt, Supplier<Long> numbering) {
+    public static Optional<KnownUpload> of(FileEntry entry, Receipt receipt, TableLayout layout, Supplier<Long> numbering) {
         boolean numberedRightly = receipt.hasNumbering()
                 && (receipt.getNumbering() == Numbering.NONE || receipt.getNumbering() == numbering.get());
         boolean isKnown = receipt.getSizeBytes() == entry.getSizeBytes()
-                && (!Footers.hasTableColumns(entry)
-                        || (numberedRightly
-                                && (!receipt.hasSchemaDigest() || StatedMetrics.areConfirmed(entry, receipt))));
+                && (Footers.hasTableColumns(entry)
+                        ? numberedRightly && (!receipt.hasSchemaDigest() || isProved(entry, receipt, layout))
+                        : claimsNothing(entry));
         return isKnown ? Optional.of(upload(entry, receipt)) : Optional.empty();
     }
 
     /** Present if the receipt leaves only the file's schema to be checked. */
-    public static Optional<KnownUpload> ofOtherColumns(FileEntry entry, Receipt receipt) {
+    public static Optional<KnownUpload> ofOtherColumns(FileEntry entry, Receipt receipt, TableLayout layout) {
         boolean isKnown = receipt.getSizeBytes() == entry.getSizeBytes()
                 && receipt.hasSchemaDigest()
-                && StatedMetrics.areConfirmed(entry, receipt);
+                && Footers.hasTableColumns(entry)
+                && isProved(entry, receipt, layout);
         return isKnown ? Optional.of(upload(entry, receipt)) : Optional.empty();
+    }
+
+    private static boolean isProved(FileEntry entry, Receipt receipt, TableLayout layout) {
+        return StatedMetrics.areConfirmed(entry, receipt)
+                && (!PartitionFit.concerns(entry)
+                        || new PartitionFit(layout.spec(entry.getSpecId()), layout.schema()).isStatedBy(entry));
+    }
+
+    private static boolean claimsNothing(FileEntry entry) {
+        return entry.getKind() == FileKind.POSITION_DELETES
+                || (entry.getColumnsCount() == 0 && !PartitionFit.concerns(entry));
     }
 
     private static KnownUpload upload(FileEntry entry, Receipt receipt) {

@@ -22,16 +22,18 @@ import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.IntType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.TimeType;
 import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values and nulls that a footer's row groups show one column to have. A bound is one number: an integer, a double's
- * bits, or the range of a string in the footer.
+ * bits, or the range of a string in the footer. One row group that does not say leaves the whole column unknown.
  */
 final class ShownColumn {
     /** Iceberg's writers cut text to this length by default. */
@@ -43,7 +45,9 @@ final class ShownColumn {
     private final ThriftStruct leaf;
     private final Type type;
     private final BoundOrder order;
-    private boolean countsNulls;
+    private boolean countsNulls = true;
+    private boolean hasGap;
+    private long values;
     private long nulls;
     private boolean isBounded;
     private long lower;
@@ -64,30 +68,33 @@ final class ShownColumn {
         }
     }
 
-    void add(ThriftStruct statistics) {
-        countsNulls |= statistics.has(NULL_COUNT);
-        nulls += statistics.number(NULL_COUNT);
-        // The older pair was chosen in another order, but its values are the column's too.
-        addValue(statistics, statistics.has(MIN_VALUE) ? MIN_VALUE : MIN);
-        addValue(statistics, statistics.has(MAX_VALUE) ? MAX_VALUE : MAX);
+    /** @param count of the row group's values, with its nulls */
+    void add(long count, @Nullable ThriftStruct statistics) {
+        if (count == 0) {
+            return;
+        }
+        values += count;
+        countsNulls &= statistics != null && statistics.has(NULL_COUNT);
+        long absent = statistics == null ? 0 : statistics.number(NULL_COUNT);
+        nulls += absent;
+        hasGap |= statistics == null || (absent != count && !addBounds(statistics));
     }
 
     ColumnMetrics toMetrics(int fieldId) {
         ColumnMetrics.Builder shown =
-                ColumnMetrics.newBuilder().setFieldId(fieldId).setOrder(order);
+                ColumnMetrics.newBuilder().setFieldId(fieldId).setOrder(order).setValueCount(values);
         if (countsNulls) {
             shown.setNullCount(nulls);
         }
-        return (isBounded ? shown.setLower(encode(lower)).setUpper(encode(upper)) : shown).build();
+        return (isBounded && !hasGap ? shown.setLower(encode(lower)).setUpper(encode(upper)) : shown).build();
     }
 
-    /** Of what a usual writer states for the column. */
+    /** Of what a usual writer states for the column, if the footer bears that out. */
     int digest(int fieldId, ColumnDigests digests) {
-        digests.begin(fieldId, countsNulls, nulls);
-        if (!isBounded) {
+        digests.begin(fieldId, countsNulls ? nulls : ColumnDigests.UNCOUNTED, countsNulls && nulls == values);
+        if (!isBounded || hasGap) {
             return digests.end();
         }
-        digests.beginBounds(false);
         switch (order) {
             case LITTLE_ENDIAN_INTEGER -> digests.addInteger(lower).addInteger(upper);
             case FLOATING_POINT ->
@@ -109,26 +116,52 @@ final class ShownColumn {
                         UnicodeUtil.truncateStringMax(greatest, USUAL_CHARACTERS), greatest));
     }
 
-    private void addValue(ThriftStruct statistics, Statistics._Fields field) {
-        int start = statistics.start(field);
-        int length = statistics.length(field);
-        if (!statistics.has(field) || !isValue(start, length)) {
-            return;
+    /** False unless the row group has two bounds, in the order in which tables compare its values. */
+    private boolean addBounds(ThriftStruct statistics) {
+        boolean isOlderPair = !statistics.has(MIN_VALUE) && !statistics.has(MAX_VALUE);
+        Statistics._Fields min = isOlderPair ? MIN : MIN_VALUE;
+        Statistics._Fields max = isOlderPair ? MAX : MAX_VALUE;
+        if (!isValue(statistics, min) || !isValue(statistics, max)) {
+            return false;
         }
-        long value;
-        if (isWhole()) {
-            value = order == BoundOrder.BIG_ENDIAN_INTEGER ? integer(start, length) : inMicros(integer(start, length));
-        } else if (order == BoundOrder.FLOATING_POINT) {
-            value = Double.doubleToRawLongBits(floating(start, length));
-        } else {
-            value = (long) start << Integer.SIZE | length;
+        long least = value(statistics, min);
+        long greatest = value(statistics, max);
+        int side = compare(least, greatest);
+        // The older pair was chosen by comparing signed bytes.
+        boolean isMisordered = isOlderPair && (type == Type.BYTE_ARRAY || type == Type.FIXED_LEN_BYTE_ARRAY);
+        if (side > 0 || (isMisordered && side != 0) || (least < 0 && isUnsigned())) {
+            return false;
         }
-        lower = !isBounded || compare(value, lower) < 0 ? value : lower;
-        upper = !isBounded || compare(value, upper) > 0 ? value : upper;
+        lower = !isBounded || compare(least, lower) < 0 ? least : lower;
+        upper = !isBounded || compare(greatest, upper) > 0 ? greatest : upper;
         isBounded = true;
+        return true;
     }
 
-    private boolean isValue(int start, int length) {
+    private long value(ThriftStruct statistics, Statistics._Fields field) {
+        int start = statistics.start(field);
+        int length = statistics.length(field);
+        if (isWhole()) {
+            return order == BoundOrder.BIG_ENDIAN_INTEGER ? integer(start, length) : inMicros(integer(start, length));
+        }
+        return order == BoundOrder.FLOATING_POINT
+                ? Double.doubleToRawLongBits(floating(start, length))
+                : (long) start << Integer.SIZE | length;
+    }
+
+    private boolean isUnsigned() {
+        ThriftStruct integer = FooterSchema.logical(leaf, LogicalType._Fields.INTEGER);
+        return leaf.is(CONVERTED_TYPE, ConvertedType.UINT_32)
+                || leaf.is(CONVERTED_TYPE, ConvertedType.UINT_64)
+                || (integer != null && integer.number(IntType._Fields.IS_SIGNED) == 0);
+    }
+
+    private boolean isValue(ThriftStruct statistics, Statistics._Fields field) {
+        if (!statistics.has(field)) {
+            return false;
+        }
+        int start = statistics.start(field);
+        int length = statistics.length(field);
         boolean isNumber = length == Integer.BYTES || length == Long.BYTES;
         return switch (type) {
             case INT96 -> false;

@@ -10,60 +10,60 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** Compares the statistics that a commit states for a file with its footer's, since wrong ones would hide its rows from filters. */
 public final class StatedMetrics {
     private StatedMetrics() {}
 
     /**
-     * The file's statistics, less those of each column that the footer contradicts. That is no reason to refuse the file,
-     * since a footer's bounds may be loose.
+     * The file's statistics, less those of each column that the footer does not bear out. That is no reason to refuse the
+     * file, since a footer's bounds may be loose or missing.
      *
      * @param identified the footer's columns, with the table's field ids
      */
-    public static List<ColumnMetrics> credible(FileEntry file, FooterMetrics footer, StoredColumn identified) {
+    public static List<ColumnMetrics> proved(FileEntry file, FooterMetrics footer, StoredColumn identified) {
         Map<Integer, ColumnMetrics> shown = footer.byId(identified);
+        Set<Integer> repeated = footer.repeatedIds(identified);
         return file.getColumnsList().stream()
-                .filter(stated -> !hidesRows(stated, shown.get(stated.getFieldId()), file.getRecordCount()))
+                .filter(stated -> repeated.contains(stated.getFieldId())
+                        || isProved(stated, shown.getOrDefault(stated.getFieldId(), ColumnMetrics.getDefaultInstance()), file))
                 .toList();
     }
 
-    /** Whether the receipt shows that all are {@link #credible}. If not, only the footer can tell. */
+    /** Whether the receipt shows that all are {@link #proved}. If not, only the footer can tell. */
     public static boolean areConfirmed(FileEntry file, Receipt receipt) {
         int[] shown = new int[receipt.getColumnDigestsCount()];
         Arrays.setAll(shown, receipt::getColumnDigests);
         Arrays.sort(shown);
         ColumnDigests digests = new ColumnDigests();
         for (ColumnMetrics stated : file.getColumnsList()) {
-            if (Arrays.binarySearch(shown, digest(stated, digests)) < 0
-                    && Arrays.binarySearch(shown, digests.ofBare(stated.getFieldId())) < 0) {
+            boolean isShown =
+                    stated.hasLower() == stated.hasUpper() && Arrays.binarySearch(shown, digest(stated, digests)) >= 0;
+            if (!isShown
+                    && Arrays.binarySearch(shown, digests.ofUnfiltered(stated.getFieldId())) < 0
+                    && !isProved(stated, ColumnMetrics.getDefaultInstance(), file)) {
                 return false;
             }
         }
         return true;
     }
 
-    private static boolean hidesRows(ColumnMetrics stated, @Nullable ColumnMetrics shown, long rows) {
-        if (shown == null) {
+    private static boolean isProved(ColumnMetrics stated, ColumnMetrics shown, FileEntry file) {
+        // Nobody believes the counts of a writer that left out the rows in which a struct is null.
+        long uncounted = stated.hasValueCount() ? Math.max(0, file.getRecordCount() - stated.getValueCount()) : 0;
+        if (stated.hasNullCount()
+                && !(shown.hasNullCount() && stated.getNullCount() + uncounted == shown.getNullCount())) {
             return false;
         }
-        // Nobody believes the counts of a writer that left out the rows in which a struct is null.
-        boolean isUndercounted = stated.hasValueCount() && stated.getValueCount() < rows;
-        if (!isUndercounted && hasNoNulls(stated) && shown.getNullCount() > 0) {
+        if (hasOnlyNullsAndNans(shown)) {
             return true;
         }
         BoundOrder order = shown.getOrder();
-        return shown.hasLower()
-                && (hasOnlyNullsAndNans(stated)
-                        || (stated.getOrder() == order
-                                && ((stated.hasLower() && isBelow(order, shown.getLower(), stated.getLower()))
-                                        || (stated.hasUpper()
-                                                && isBelow(order, stated.getUpper(), shown.getUpper())))));
-    }
-
-    private static boolean hasNoNulls(ColumnMetrics column) {
-        return column.hasNullCount() && column.getNullCount() == 0;
+        boolean isComparable = shown.hasLower() && stated.getOrder() == order;
+        return !hasOnlyNullsAndNans(stated)
+                && (!stated.hasLower() || (isComparable && !isBelow(order, shown.getLower(), stated.getLower())))
+                && (!stated.hasUpper() || (isComparable && !isBelow(order, stated.getUpper(), shown.getUpper())));
     }
 
     private static boolean hasOnlyNullsAndNans(ColumnMetrics column) {
@@ -78,9 +78,11 @@ public final class StatedMetrics {
     }
 
     private static int digest(ColumnMetrics column, ColumnDigests digests) {
-        digests.begin(column.getFieldId(), column.hasNullCount(), column.getNullCount());
+        digests.begin(
+                column.getFieldId(),
+                column.hasNullCount() ? column.getNullCount() : ColumnDigests.UNCOUNTED,
+                hasOnlyNullsAndNans(column));
         if (column.hasLower() && column.hasUpper()) {
-            digests.beginBounds(hasOnlyNullsAndNans(column));
             addBound(column.getOrder(), column.getLower(), digests);
             addBound(column.getOrder(), column.getUpper(), digests);
         }

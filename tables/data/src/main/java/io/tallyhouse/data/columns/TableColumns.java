@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
@@ -61,6 +62,15 @@ public final class TableColumns {
             throw refusal(file, "it has no field ids, and none of its columns has a name of the table's");
         }
         return identified;
+    }
+
+    /** Empty where {@link #identify} throws. */
+    public Optional<StoredColumn> identifyIfReadable(StoredColumn root) {
+        try {
+            return Optional.of(identify(root, "a file"));
+        } catch (RequestException _) {
+            return Optional.empty();
+        }
     }
 
     /** For a file that is being committed. Throws {@code INVALID} if its ids are another table's, since engines would trust them. */

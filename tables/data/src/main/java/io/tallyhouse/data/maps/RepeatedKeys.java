@@ -38,16 +38,17 @@ public final class RepeatedKeys {
     private static final long MAX_DECODED_BYTES = 32L << 30;
     private static final int REMEMBERED_FILES = 10_000;
 
-    /** It sizes each process's heap as if there were this many. */
-    private static final int HEAP_SHARES = 8;
-
-    private final ReaderProcesses readers = new ReaderProcesses(HEAP_SHARES);
+    private final ReaderProcesses readers;
 
     /** A writer that loses its race sends the same files again, and must not lose each time for the wait here. */
     private final Cache<Sound, Boolean> sound =
             Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
 
     private record Sound(TableId table, long writeId, int schemaId) {}
+
+    public RepeatedKeys(ReaderProcesses readers) {
+        this.readers = readers;
+    }
 
     /** @param files with their write ids */
     public void refuseIn(

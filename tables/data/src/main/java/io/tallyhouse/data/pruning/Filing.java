@@ -2,17 +2,20 @@ package io.tallyhouse.data.pruning;
 
 import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
-import io.tallyhouse.data.partition.Derivation;
 import io.tallyhouse.data.partition.Derivation.Kind;
+import io.tallyhouse.data.partition.Derivation;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.NaNUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +98,33 @@ final class Filing {
         return isTerm(test)
                 ? test.allMatchTerm(KnownValues.exactly(partition))
                 : test.allMatch(held(partition)) && (!mixesEras || test.allMatch(mirrored(partition)));
+    }
+
+    /** Whether pruning looks under a value of the field for every value from one to the other. Null is only itself. */
+    boolean holds(@Nullable Object partition, @Nullable Object lower, @Nullable Object upper) {
+        if (partition == null) {
+            return inNull.stream().anyMatch(known -> includes(known, lower, upper));
+        }
+        if (derivation.kind() == Kind.BUCKET) {
+            return Objects.equals(lower, upper) && partition.equals(derivation.apply(lower));
+        }
+        return includes(held(partition), lower, upper) || (mixesEras && includes(mirrored(partition), lower, upper));
+    }
+
+    private boolean includes(KnownValues known, @Nullable Object lower, @Nullable Object upper) {
+        if (lower == null || upper == null) {
+            return known.mayBeNull();
+        }
+        if (NaNUtil.isNaN(lower)) {
+            return known.nans() != KnownValues.Nans.NONE;
+        }
+        KnownValues.Span span = known.span();
+        Comparator<Object> order = ValueOrder.of(derivation.source());
+        return span != null
+                && (span.lower() == null || order.compare(span.lower(), lower) <= 0)
+                && (span.upper() == null
+                        || order.compare(upper, span.upper()) <= 0
+                        || (span.isPrefix() && ValueOrder.startsWith(upper, span.upper())));
     }
 
     /** Whether the test is for certain values of a column that is bucketed. */

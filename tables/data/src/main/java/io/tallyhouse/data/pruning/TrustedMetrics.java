@@ -17,6 +17,24 @@ public final class TrustedMetrics {
 
     /** @param type the column's type now */
     public static ColumnMetrics of(FileEntry file, ColumnMetrics column, Type type) {
+        return mayLeaveOutARowGroup(file, column)
+                ? asStated(file, column.toBuilder().clearLower().clearUpper().build(), type)
+                : asStated(file, column, type);
+    }
+
+    /**
+     * Writers give a row group no bounds for very long text or beside a NaN, and PyIceberg then states those of the others as
+     * the file's. Commits before level 7 let that pass.
+     */
+    public static boolean mayLeaveOutARowGroup(FileEntry file, ColumnMetrics column) {
+        return !file.getStatisticsProved()
+                && file.getSplitOffsetsCount() != 1
+                && (column.hasLower() || column.hasUpper())
+                && (column.getOrder() == BoundOrder.UNSIGNED_BYTES || column.getOrder() == BoundOrder.FLOATING_POINT);
+    }
+
+    /** For a caller that has proved them, or is checking them. */
+    public static ColumnMetrics asStated(FileEntry file, ColumnMetrics column, Type type) {
         ColumnMetrics trusted = column;
         if ((column.hasLower() || column.hasUpper()) && !hasSoundBounds(file, column, type)) {
             trusted = trusted.toBuilder().clearLower().clearUpper().build();

@@ -10,6 +10,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.apache.iceberg.Schema;
 
 /**
  * What the engines that loaded from this node have stored, so that their commits need not ask the store: each file's receipt,
@@ -57,14 +57,14 @@ public final class RecentUploads {
     }
 
     /** Those of the added files whose receipts spare the commit a look at the store. */
-    List<KnownUpload> knownAmong(TableId table, List<SnapshotDraft> drafts, Schema schema) {
-        Supplier<Long> numbering = Suppliers.memoize(() -> Numbering.of(schema));
+    List<KnownUpload> knownAmong(TableId table, List<SnapshotDraft> drafts, TableLayout layout) {
+        Supplier<Long> numbering = Suppliers.memoize(() -> Numbering.of(layout.schema()));
         List<KnownUpload> known = new ArrayList<>();
         for (SnapshotDraft draft : drafts) {
             for (FileEntry file : draft.getAddList()) {
                 String receipt = receipts.asMap().remove(TablePaths.key(table, file.getPath()));
                 if (receipt != null) {
-                    KnownUploads.of(file, UploadReceipts.statementOf(receipt), numbering)
+                    KnownUploads.of(file, UploadReceipts.statementOf(receipt), layout, numbering)
                             .ifPresent(known::add);
                 }
             }

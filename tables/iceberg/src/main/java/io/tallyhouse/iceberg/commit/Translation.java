@@ -113,7 +113,7 @@ final class Translation {
             new DroppedDeletes(tables, keys, listing, layout)
                     .requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
             if (!commit.hasDefinitionChange()) {
-                commit.addAllKnownUploads(uploads.knownAmong(table, commit.getSnapshotsList(), layout.schema()));
+                commit.addAllKnownUploads(uploads.knownAmong(table, commit.getSnapshotsList(), layout));
             }
             checks.checkForPyIceberg(commit.getSnapshotsList());
         }

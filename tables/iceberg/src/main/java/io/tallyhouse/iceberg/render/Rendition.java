@@ -239,7 +239,7 @@ final class Rendition {
         if (type == null) {
             return column;
         }
-        ColumnMetrics trusted = TrustedMetrics.of(entry, column, type);
+        ColumnMetrics trusted = TrustedMetrics.asStated(entry, column, type);
         // Java's readers compare UUIDs as signed, and so misread even right bounds.
         if (type.typeId() == TypeID.UUID || wasFloat(column.getFieldId())) {
             return trusted.toBuilder().clearLower().clearUpper().build();

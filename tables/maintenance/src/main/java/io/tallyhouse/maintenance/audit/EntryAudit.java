@@ -40,7 +40,7 @@ final class EntryAudit {
         for (ColumnMetrics column : file.getColumnsList()) {
             Type type = schema.findType(column.getFieldId());
             if (type != null && type.isPrimitiveType()) {
-                stated.put(column.getFieldId(), Bounds.widened(type, TrustedMetrics.of(file, column, type)));
+                stated.put(column.getFieldId(), Bounds.widened(type, TrustedMetrics.asStated(file, column, type)));
             }
         }
     }

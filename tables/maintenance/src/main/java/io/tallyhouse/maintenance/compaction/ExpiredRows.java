@@ -32,7 +32,7 @@ import org.apache.iceberg.types.Types;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Removes the rows that a table's {@link RowExpiry} has ended. A file whose statistics show that it has no others is removed
+ * Removes the rows that a table's {@link RowExpiry} has ended. A file whose proved statistics show that it has no others is removed
  * unread. Any other gets position deletes, which compaction applies as it does everyone's.
  */
 final class ExpiredRows {
@@ -116,7 +116,7 @@ final class ExpiredRows {
                 }
                 if (file.getKind() != FileKind.DATA) {
                     deletes.add(file.toBuilder().clearColumns().build());
-                } else if (!mayKeepARow.test(file)) {
+                } else if (file.getStatisticsProved() && !mayKeepARow.test(file)) {
                     removed.add(file);
                 } else if (!job.isUnreadable(file)) {
                     readAndRemove(file, deletes.applyingTo(file));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
+import io.tallyhouse.maintenance.FileUploader;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.KnownBug;
@@ -31,16 +32,11 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
-import org.apache.iceberg.data.avro.DataWriter;
-import org.apache.iceberg.data.orc.GenericOrcWriter;
 import org.apache.iceberg.formats.FormatModelRegistry;
-import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.DeleteSchemaUtil;
-import org.apache.iceberg.io.FileAppender;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.orc.ORC;
 import org.apache.iceberg.types.TypeUtil;
@@ -81,7 +77,7 @@ class AvroAndOrcTest {
         StockTable table = warehouse.createTable(ALL, PartitionSpec.unpartitioned(), Map.of());
         List<Record> rows = new ArrayList<>(
                 IntStream.range(0, 3000).mapToObj(AvroAndOrcTest::row).toList());
-        FileEntry original = table.append(upload(table, format, ALL, rows));
+        FileEntry original = table.append(table.writer.inFormat(format, ALL, rows));
         for (int column = 0; column < 14; column++) {
             Schema key = TypeUtil.select(ALL, Set.of(column + 1));
             Record doomed = row(200 * column);
@@ -103,10 +99,9 @@ class AvroAndOrcTest {
         List<Record> rows = Lists.transform(StockTable.range(0, 3000), id -> table.row(id, "eu"));
         String data = TablePaths.uri(
                 table.id,
-                table.append(upload(table, format, StockTable.EVENTS, rows)).getPath());
+                table.append(table.writer.inFormat(format, StockTable.EVENTS, rows)).getPath());
         Schema positions = DeleteSchemaUtil.pathPosSchema();
-        table.delete(upload(
-                        table,
+        table.delete(table.writer.inFormat(
                         format,
                         positions,
                         Lists.transform(
@@ -114,7 +109,7 @@ class AvroAndOrcTest {
                 .toBuilder()
                 .setKind(FileKind.POSITION_DELETES)
                 .build());
-        table.delete(upload(table, format, ID, List.of(StockTable.record(ID.asStruct(), 2999L))).toBuilder()
+        table.delete(table.writer.inFormat(format, ID, List.of(StockTable.record(ID.asStruct(), 2999L))).toBuilder()
                 .setKind(FileKind.EQUALITY_DELETES)
                 .addEqualityIds(1)
                 .build());
@@ -133,8 +128,7 @@ class AvroAndOrcTest {
         Schema narrow = new Schema(Types.NestedField.required(1, "id", Types.IntegerType.get()));
         table.append(table.writer.inPartition(
                 "eu",
-                upload(
-                        table,
+                table.writer.inFormat(
                         format,
                         narrow,
                         Lists.transform(List.of(7, 8), id -> StockTable.record(narrow.asStruct(), id)))));
@@ -149,7 +143,7 @@ class AvroAndOrcTest {
     @ValueSource(strings = {"AVRO", "ORC"})
     void aDamagedFileLosesItsDeletedRowsToo(FileFormat format) throws IOException {
         StockTable table = warehouse.createTable(Map.of());
-        byte[] whole = written(format, StockTable.EVENTS, List.of(table.row(7L, "eu"), table.row(8L, "eu")));
+        byte[] whole = FileUploader.written(format, StockTable.EVENTS, List.of(table.row(7L, "eu"), table.row(8L, "eu")));
         FileEntry cut = table.append(table.writer.bytes(Arrays.copyOf(whole, whole.length - 20), 2).toBuilder()
                 .setFormat(format.name())
                 .build());
@@ -212,29 +206,6 @@ class AvroAndOrcTest {
                 n == 2400,
                 StockTable.record(INNER, n),
                 Map.of(n, List.of("a", "b" + n)));
-    }
-
-    private static FileEntry upload(StockTable table, FileFormat format, Schema schema, List<Record> rows)
-            throws IOException {
-        return table.writer.bytes(written(format, schema, rows), rows.size()).toBuilder()
-                .setFormat(format.name())
-                .build();
-    }
-
-    private static byte[] written(FileFormat format, Schema schema, List<Record> rows) throws IOException {
-        InMemoryOutputFile file = new InMemoryOutputFile("/rows");
-        try (FileAppender<Record> writer = format == FileFormat.AVRO
-                ? Avro.write(file)
-                        .schema(schema)
-                        .createWriterFunc(DataWriter::create)
-                        .build()
-                : ORC.write(file)
-                        .schema(schema)
-                        .createWriterFunc(GenericOrcWriter::buildWriter)
-                        .build()) {
-            writer.addAll(rows);
-        }
-        return file.toByteArray();
     }
 
     /** With those that delete files hide. */

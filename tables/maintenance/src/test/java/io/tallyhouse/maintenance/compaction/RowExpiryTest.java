@@ -68,22 +68,22 @@ class RowExpiryTest {
 
     @Test
     void aFileOfOnlyOldRowsIsNotRead() {
-        ByteString time = ByteString.copyFrom(Conversions.toByteBuffer(Types.TimestampType.withZone(), 1L));
-        ColumnMetrics.Builder bounds = ColumnMetrics.newBuilder()
-                .setFieldId(2)
-                .setValueCount(1)
-                .setNullCount(0)
-                .setLower(time)
-                .setUpper(time)
-                .setOrder(BoundOrder.LITTLE_ENDIAN_INTEGER);
-        table.appendUnseen(table.writer.bytes(new byte[100], 1).toBuilder()
-                .addColumns(bounds)
-                .build());
-        expireBy("at");
+        table.appendUnseen(statedToBeOld(table.writer.bytes(new byte[100], 1)));
 
+        expireBy("at");
         pass(Duration.ofMinutes(1));
 
         assertThat(table.dataFiles()).isEmpty();
+    }
+
+    @Test
+    void unlessNothingHasProvedItsBounds() {
+        table.appendUnproved(statedToBeOld(table.writer.data(List.of(row(1, 0)))));
+
+        expireBy("at");
+        pass(Duration.ofMinutes(1));
+
+        assertThat(table.ids()).containsExactly(1L);
     }
 
     @Test
@@ -107,6 +107,19 @@ class RowExpiryTest {
         Instant tomorrowsNoon = now.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofHours(36));
         warehouse.memory.groups().cutPower(Duration.between(now, tomorrowsNoon));
         return warehouse;
+    }
+
+    private static FileEntry statedToBeOld(FileEntry file) {
+        ByteString time = ByteString.copyFrom(Conversions.toByteBuffer(Types.TimestampType.withZone(), 1L));
+        return file.toBuilder()
+                .addColumns(ColumnMetrics.newBuilder()
+                        .setFieldId(2)
+                        .setValueCount(1)
+                        .setNullCount(0)
+                        .setLower(time)
+                        .setUpper(time)
+                        .setOrder(BoundOrder.LITTLE_ENDIAN_INTEGER))
+                .build();
     }
 
     private void expireBy(String column) {

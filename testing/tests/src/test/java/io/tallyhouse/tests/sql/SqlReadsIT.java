@@ -10,9 +10,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
+import io.tallyhouse.bench.scale.CatalogPeer;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
-import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.BoundOrder;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.Receipt;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -332,8 +339,43 @@ class SqlReadsIT extends SqlTest {
         }
         commitStating(file, 0, 0);
 
-        List<String> found = rows("FROM t WHERE id = 2");
-        KnownBug.stillFails("to contain exactly", () -> assertThat(found).containsExactly("2"));
+        assertRows("FROM t WHERE id = 2", "2");
+        run("DELETE FROM t WHERE id = 0");
+        assertRows("FROM t ORDER BY id", "1", "2");
+    }
+
+    @Test
+    void aDeleteChecksTheBoundsThatAnEarlierReleaseLetPass() throws IOException {
+        run("CREATE TABLE t (id BIGINT)" + UNCOMPACTED);
+        Table table = table("t");
+        Path file = write("SELECT unnest([0, 2])::BIGINT AS id", "id: 1");
+        String location = upload(table, file);
+        String path = location.substring(table.location().length() + 1);
+        Receipt receipt = UploadReceipts.statementOf(table.storage().takeReceipt(location).orElseThrow());
+        ByteString zero = ByteString.copyFrom(new byte[Long.BYTES]);
+        var commit = io.tallyhouse.model.catalog.Commit.newBuilder();
+        commit.addKnownUploadsBuilder().setPath(path).setWriteId(receipt.getWriteId()).setWrittenAtMs(receipt.getWrittenAtMs());
+        commit.addSnapshotsBuilder()
+                .setOperation(Operation.APPEND)
+                .addAddBuilder()
+                .setPath(path)
+                .setRecordCount(2)
+                .setSizeBytes(Files.size(file))
+                .addColumnsBuilder()
+                .setFieldId(1)
+                .setOrder(BoundOrder.LITTLE_ENDIAN_INTEGER)
+                .setValueCount(2)
+                .setNullCount(0)
+                .setLower(zero)
+                .setUpper(zero);
+        // The peer stays at the oldest level.
+        try (CatalogPeer peer = new CatalogPeer(CLUSTER.local(), CLUSTER.admin().cluster().shards())) {
+            peer.catalog().commits().commit(TableRef.byId(TableId.fromUuid(table.uuid()).orElseThrow()), commit.build());
+        }
+
+        run("DELETE FROM t WHERE id < 1");
+
+        assertRows("FROM t", "2");
     }
 
     private void commitStating(Path file, long upper, long nulls) throws IOException {

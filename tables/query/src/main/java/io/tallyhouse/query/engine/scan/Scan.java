@@ -1,10 +1,8 @@
 package io.tallyhouse.query.engine.scan;
 
-import com.google.common.collect.Streams;
 import io.tallyhouse.client.ListedFile;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.data.pruning.PartitionFilter;
-import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.RowNumbers;
 import java.util.ArrayList;
@@ -15,7 +13,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.expressions.Expression;
@@ -145,7 +142,6 @@ public final class Scan {
         }
     }
 
-    /** Only a file's own statistics count as proof, since a writer may have put it in the wrong partition. */
     private void spareWholeFiles() {
         List<ScanTask> all = new ArrayList<>();
         long weight = 0;
@@ -156,11 +152,7 @@ public final class Scan {
             }
             all.add(task);
         }
-        Predicate<FileEntry> mayKeepARow = Filter.of(table.schema(), dropped).files();
-        Set<String> whole = Streams.stream(table.measuredFiles(filter))
-                .filter(file -> file.entry().getRecordCount() > 0 && !mayKeepARow.test(file.entry()))
-                .map(file -> file.file().location())
-                .collect(Collectors.toSet());
+        Set<String> whole = new WholeFiles(table, dropped).among(table.measuredFiles(filter));
         Predicate<ScanTask> isWhole = task -> whole.contains(task.data().location());
         spared = all.stream().filter(isWhole).toList();
         tasks = all.stream().filter(isWhole.negate()).toList();

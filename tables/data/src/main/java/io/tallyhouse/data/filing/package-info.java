@@ -1,0 +1,2 @@
+/** Which partition a row belongs to. */
+package io.tallyhouse.data.filing;
