@@ -121,7 +121,7 @@ class UploadReceiptsTest extends GatewayTestBase {
         StoredObject orphan = upload("a");
         String file = file("a", receipts.issue(orphan));
         gateway.groups().advance(Duration.ofDays(4));
-        assertThat(upkeep.raiseFence(table.id()).beforeMs()).isGreaterThan(orphan.writtenAtMs());
+        assertThat(upkeep.raiseFence(table.id(), Long.MAX_VALUE).beforeMs()).isGreaterThan(orphan.writtenAtMs());
         gateway.store().deleteAll(List.of(orphan.version()));
 
         append(file).refused(400, "too long ago");

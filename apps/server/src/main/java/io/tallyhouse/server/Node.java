@@ -46,6 +46,7 @@ import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.ingest.FileDecoders;
 import io.tallyhouse.ingest.FileIngest;
 import io.tallyhouse.ingest.Ingest;
+import io.tallyhouse.maintenance.WorkerClocks;
 import io.tallyhouse.maintenance.audit.Audit;
 import io.tallyhouse.maintenance.worker.Maintenance;
 import io.tallyhouse.membership.Cluster;
@@ -151,7 +152,7 @@ public final class Node implements AutoCloseable {
         transport.setPeers(addressBook(atStart, new Roster(List.of(), atStart.removed(), Set.of())));
         own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
-                own(ReplicationService.start(directory.replicas(), transport, settings, metrics, scheduler));
+                own(ReplicationService.start(directory.replicas(), transport, settings, metrics, scheduler, clock.machineUnlessWrong()));
         ClusterService cluster = own(ClusterService.start(
                 new NodeHome(directory, transport, vouched || replication.diskWasProvenCurrent()),
                 config.members(),
@@ -368,8 +369,9 @@ public final class Node implements AutoCloseable {
     private void startUpkeep(Housekeeper housekeeper, Catalog catalog, ObjectStore objects, ChoreOffers offers) {
         Set<Role> roles = config.self().roles();
         if (roles.contains(Role.WORKER)) {
+            WorkerClocks clocks = new WorkerClocks(clock, own(SureClock.start(config.directory().resolve(SureClock.FILE), clock)));
             Maintenance worker = own(
-                    Maintenance.start(catalog, objects, clock, scheduler, housekeeper::shouldYield, settings, metrics));
+                    Maintenance.start(catalog, objects, clocks, scheduler, housekeeper::shouldYield, settings, metrics));
             offers.deliverTo(worker::offer);
         }
         catalog.upkeep().onDue(offers);

@@ -70,6 +70,15 @@ public final class ClusterClock implements InstantSource {
         };
     }
 
+    /** The machine's own time, which programs beside this node share to the millisecond, unless that is far off. */
+    public InstantSource machineUnlessWrong() {
+        return () -> {
+            long machineMs = machine.millis();
+            long agreedMs = millis();
+            return Instant.ofEpochMilli(Math.abs(machineMs - agreedMs) <= AGREEMENT_MS ? machineMs : agreedMs);
+        };
+    }
+
     ClockReading reading() {
         ClockReading.Builder reading = ClockReading.newBuilder().setMachineMs(machine.millis());
         return (settled ? reading.setSettledMs(millis()) : reading).build();

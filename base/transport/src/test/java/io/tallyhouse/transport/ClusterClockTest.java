@@ -78,6 +78,16 @@ class ClusterClockTest {
     }
 
     @Test
+    void theTimeForShardsGoesOnThoughOneOfOnlyTwoClocksStepsBack() {
+        a.compareWith(b);
+        a.errorMs = -DAY_MS;
+        elapsedMs += 5000;
+        a.compareWith(b);
+
+        assertThat(a.clock.machineUnlessWrong().millis()).isEqualTo(START_MS + elapsedMs);
+    }
+
+    @Test
     void aCorrectionOfMostClocksIsFollowed() {
         Machine late = new Machine(0);
         late.compareWith(a, b);

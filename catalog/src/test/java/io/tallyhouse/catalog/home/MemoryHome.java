@@ -155,7 +155,7 @@ public final class MemoryHome {
                     groups.advance(Duration.ofMillis(1));
                 }
                 upkeep.claim(shard, Upkeep.Chore.SWEEP, 1000, Duration.ofMinutes(1))
-                        .forEach(table -> upkeep.finishSweep(table, upkeep.raiseFence(table)));
+                        .forEach(table -> upkeep.finishSweep(table, upkeep.raiseFence(table, Long.MAX_VALUE)));
             }
         }
     }

@@ -282,7 +282,7 @@ final class CommitRulesTest {
         table.catalog.commits().allowWrites(table.ref, Duration.ofHours(1));
         FileEntry stalled = table.data("stalled");
         table.memory.advance(Duration.ofDays(4));
-        table.catalog.upkeep().raiseFence(table.id);
+        table.catalog.upkeep().raiseFence(table.id, Long.MAX_VALUE);
 
         assertRefused(Failure.INVALID, "too long ago", () -> table.append(stalled));
         table.collect();

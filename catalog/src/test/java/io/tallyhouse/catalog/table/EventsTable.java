@@ -234,7 +234,7 @@ final class EventsTable {
     }
 
     private void sweep(TableId table) {
-        Upkeep.Fence fence = catalog.upkeep().raiseFence(table);
+        Upkeep.Fence fence = catalog.upkeep().raiseFence(table, Long.MAX_VALUE);
         for (StoredObject object : memory.store().list(table.keyPrefix(), "", Integer.MAX_VALUE)) {
             if (object.writtenAtMs() < fence.beforeMs()
                     && !catalog.upkeep()

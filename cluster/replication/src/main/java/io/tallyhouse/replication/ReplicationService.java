@@ -45,18 +45,18 @@ public final class ReplicationService implements AutoCloseable {
     /** Opens the shared log under {@code directory}. No replica runs until it is {@linkplain Replicas#host hosted}. */
     public static ReplicationService start(
             Path directory, Transport transport, Settings settings, MeterRegistry metrics) {
-        return start(directory, transport, settings, metrics, new Scheduler());
+        return start(directory, transport, settings, metrics, new Scheduler(), InstantSource.system());
     }
 
     /** Shares the node's scheduler with its other long work. */
     public static ReplicationService start(
-            Path directory, Transport transport, Settings settings, MeterRegistry metrics, Scheduler scheduler) {
+            Path directory, Transport transport, Settings settings, MeterRegistry metrics, Scheduler scheduler, InstantSource wallClock) {
         return start(
                 directory,
                 transport,
                 settings,
                 metrics,
-                new SystemPlatform(settings, InstantSource.system(), transport.threadOf(Service.RAFT), scheduler),
+                new SystemPlatform(settings, wallClock, transport.threadOf(Service.RAFT), scheduler),
                 new RocksTuning(settings, metrics));
     }
 

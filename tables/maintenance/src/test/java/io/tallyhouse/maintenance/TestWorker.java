@@ -42,6 +42,10 @@ public final class TestWorker {
     public final Compactor compactor;
     public final Audit audit;
 
+    /** How far the time is ahead of what this worker is sure of. */
+    public Duration doubted = Duration.ZERO;
+
+
     private final InstantSource clock;
 
     public TestWorker(Catalog real, ObjectStore realStore, InstantSource clock, Settings settings) {
@@ -56,8 +60,9 @@ public final class TestWorker {
                 calls.watch(Inventory.class, real.inventory()));
         store = calls.watch(ObjectStore.class, realStore);
         collector = new Collector(catalog.upkeep(), store, _ -> {}, metrics);
-        sweeper = new OrphanSweeper(catalog.upkeep(), store, _ -> {}, metrics);
-        compactor = new Compactor(catalog, store, READERS, clock, UUID::randomUUID, settings, metrics);
+        InstantSource sure = () -> clock.instant().minus(doubted);
+        sweeper = new OrphanSweeper(catalog.upkeep(), store, sure, _ -> {}, metrics);
+        compactor = new Compactor(catalog, store, READERS, new WorkerClocks(clock, sure), UUID::randomUUID, settings, metrics);
         audit = new Audit(catalog, store, clock);
     }
 

@@ -100,7 +100,7 @@ public interface Upkeep {
         forget(List.of(new Doomed(table, deleted)), last);
     }
 
-    Fence raiseFence(TableId table);
+    Fence raiseFence(TableId table, long sureTimeMs);
 
     /** Those of the object keys that the table has no row for. At most 1,000 a call. */
     List<String> unknownKeys(TableId table, List<String> keys);

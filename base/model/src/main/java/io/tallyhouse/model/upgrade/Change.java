@@ -56,6 +56,7 @@ public enum Change {
     VOUCH_GENERATIONS(Level.SEVEN, "a vouch beginning a generation of the store"),
     BUCKET_MARK_IN_REPORTS(Level.SEVEN, "telling partners which mark in the bucket a title rests on"),
     PROVED_STATISTICS(Level.SEVEN, "marking the files whose statistics their commit has proved"),
+    FENCE_BY_SURE_TIME(Level.SEVEN, "a sweep that names the time which its worker is sure of"),
     ;
 
     private final Level level;

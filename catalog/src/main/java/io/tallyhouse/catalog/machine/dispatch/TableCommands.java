@@ -164,7 +164,8 @@ final class TableCommands {
                         command.getForget().getObjectsList(),
                         command.getForget().getLast());
             case PAUSE_WRITERS_MS -> reply.setHead(WriterPauses.set(table, command.getPauseWritersMs()));
-            case RAISE_FENCE -> reply.setFence(Sweeps.raiseFence(table));
+            case RAISE_FENCE -> reply.setFence(Sweeps.raiseFence(table, Long.MAX_VALUE));
+            case RAISE_FENCE_BY_WALL_MS -> reply.setFence(Sweeps.raiseFence(table, command.getRaiseFenceByWallMs()));
             case FINISH_SWEEP -> Sweeps.finish(table, command.getFinishSweep());
             case BEGIN_COMPACTION -> reply = Chores.beginCompaction(table, command.getBeginCompaction());
             case FINISH_COMPACTION -> Chores.finishCompaction(table, command.getFinishCompaction());

@@ -47,7 +47,8 @@ public final class Sweeps {
         }
     }
 
-    public static Fence raiseFence(TableEdit table) {
+    /** @param sureWallMs a fast clock can have put the shard's time ahead for good, and a fence is never lowered */
+    public static Fence raiseFence(TableEdit table, long sureWallMs) {
         table.requireNoLanding();
         if (isDrained(table) && table.now.logTimeMs() >= lastSweepMs(table)) {
             return Fence.newBuilder()
@@ -64,7 +65,7 @@ public final class Sweeps {
                     .build();
         }
         table.row
-                .setFenceWallMs(Math.max(table.row.getFenceWallMs(), table.now.wallTimeMs() - graceMs))
+                .setFenceWallMs(Math.max(table.row.getFenceWallMs(), Math.min(table.now.wallTimeMs(), sureWallMs) - graceMs))
                 .setFenceTimeMs(table.now.logTimeMs() - graceMs);
         return Fence.newBuilder().setBeforeWallMs(table.row.getFenceWallMs()).build();
     }

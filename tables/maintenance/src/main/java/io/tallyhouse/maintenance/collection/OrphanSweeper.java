@@ -5,11 +5,12 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.maintenance.Pages;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.catalog.Upkeep.Fence;
+import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.StoredObject;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -21,11 +22,13 @@ import java.util.function.IntConsumer;
 public final class OrphanSweeper {
     private final Upkeep upkeep;
     private final ObjectStore store;
+    private final InstantSource sureClock;
     private final IntConsumer pace;
     private final Counter deleted;
 
     /** @param pace blocks until that many objects may be deleted */
-    public OrphanSweeper(Upkeep upkeep, ObjectStore store, IntConsumer pace, MeterRegistry metrics) {
+    public OrphanSweeper(Upkeep upkeep, ObjectStore store, InstantSource sureClock, IntConsumer pace, MeterRegistry metrics) {
+        this.sureClock = sureClock;
         this.upkeep = upkeep;
         this.store = store;
         this.pace = pace;
@@ -33,7 +36,7 @@ public final class OrphanSweeper {
     }
 
     public void sweep(TableId table) {
-        Fence fence = upkeep.raiseFence(table);
+        Fence fence = upkeep.raiseFence(table, sureClock.millis());
         for (List<StoredObject> page : Iterables.partition(Pages.objects(store, table), Pages.SIZE)) {
             List<ObjectVersion> orphans = fence.last()
                     ? page.stream().map(StoredObject::version).toList()

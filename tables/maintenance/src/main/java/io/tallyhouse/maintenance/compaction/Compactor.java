@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.data.pruning.Misfiling;
 import io.tallyhouse.maintenance.PinnedHead;
+import io.tallyhouse.maintenance.WorkerClocks;
 import io.tallyhouse.maintenance.WorkerSettings;
 import io.tallyhouse.maintenance.compaction.PartitionCompaction.Outcome;
 import io.tallyhouse.model.Failure;
@@ -86,10 +87,11 @@ public final class Compactor {
             Catalog catalog,
             ObjectStore store,
             ReaderProcesses readers,
-            InstantSource clock,
+            WorkerClocks clocks,
             Supplier<UUID> uuids,
             Settings settings,
             MeterRegistry metrics) {
+        InstantSource clock = clocks.running();
         long keyBytes = EqualityMatcher.keyBytes(Math.ceilDiv(3 * settings.get(WorkerSettings.COMPACTION_THREADS), 2));
         Rejects rejects = new Rejects(clock, metrics.counter("tallyhouse.compaction.unreadable.files"));
         this.context = new Job.Context(catalog, store, readers, clock, uuids, rejects, metrics, keyBytes);
@@ -102,7 +104,7 @@ public final class Compactor {
                 clock,
                 new Rejects(clock, metrics.counter("tallyhouse.compaction.unerasable.files")));
         this.refiling = new Refiling(lister, quietAfter, clock);
-        this.expiredRows = new ExpiredRows(clock);
+        this.expiredRows = new ExpiredRows(clocks);
     }
 
     public void compact(TableId table) {

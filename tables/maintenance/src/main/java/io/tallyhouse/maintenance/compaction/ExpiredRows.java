@@ -7,6 +7,7 @@ import io.tallyhouse.data.decoder.RowFile;
 import io.tallyhouse.data.deletes.DeleteIndex;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.maintenance.Pages;
+import io.tallyhouse.maintenance.WorkerClocks;
 import io.tallyhouse.maintenance.compaction.PartitionCompaction.Outcome;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
@@ -45,11 +46,13 @@ final class ExpiredRows {
     private record Look(long definitionVersion, Instant next) {}
 
     private final InstantSource clock;
+    private final InstantSource sureClock;
     private final Cache<TableId, Look> looks =
             Caffeine.newBuilder().maximumSize(REMEMBERED_TABLES).build();
 
-    ExpiredRows(InstantSource clock) {
-        this.clock = clock;
+    ExpiredRows(WorkerClocks clocks) {
+        this.clock = clocks.running();
+        this.sureClock = clocks.sure();
     }
 
     static boolean mayBeIn(TableLayout layout) {
@@ -68,7 +71,7 @@ final class ExpiredRows {
         Definition definition = job.layout().definition();
         Outcome outcome = RowExpiry.of(
                         definition.getPropertiesMap(), job.layout().schema())
-                .map(rule -> new Removal(job, rule, rule.firstDayKept(clock.instant())).run(turnEnds))
+                .map(rule -> new Removal(job, rule, rule.firstDayKept(sureClock.instant())).run(turnEnds))
                 .orElse(Outcome.SETTLED);
         if (outcome == Outcome.SETTLED) {
             looks.put(

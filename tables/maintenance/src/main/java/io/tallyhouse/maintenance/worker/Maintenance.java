@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.data.decoder.Rehearsal;
+import io.tallyhouse.maintenance.WorkerClocks;
 import io.tallyhouse.maintenance.WorkerSettings;
 import io.tallyhouse.maintenance.collection.Collector;
 import io.tallyhouse.maintenance.collection.OrphanSweeper;
@@ -19,7 +20,6 @@ import io.tallyhouse.runtime.scheduler.Payer;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadFactory;
@@ -53,7 +53,7 @@ public final class Maintenance implements AutoCloseable {
     public static Maintenance start(
             Catalog catalog,
             ObjectStore store,
-            InstantSource clock,
+            WorkerClocks clocks,
             Scheduler scheduler,
             BooleanSupplier yielding,
             Settings settings,
@@ -61,11 +61,11 @@ public final class Maintenance implements AutoCloseable {
         Duration lease = settings.get(WorkerSettings.LEASE);
         Pacer deletes = new Pacer(settings.get(WorkerSettings.COLLECTION_RATE), yielding);
         Collector collector = new Collector(catalog.upkeep(), store, deletes::await, metrics);
-        OrphanSweeper sweeper = new OrphanSweeper(catalog.upkeep(), store, deletes::await, metrics);
+        OrphanSweeper sweeper = new OrphanSweeper(catalog.upkeep(), store, clocks.sure(), deletes::await, metrics);
         int crowdedThreads = settings.get(WorkerSettings.COMPACTION_THREADS);
         int otherThreads = Math.ceilDiv(crowdedThreads, 2);
         ReaderProcesses readers = new ReaderProcesses(crowdedThreads + otherThreads);
-        Compactor compactor = new Compactor(catalog, store, readers, clock, UUID::randomUUID, settings, metrics);
+        Compactor compactor = new Compactor(catalog, store, readers, clocks, UUID::randomUUID, settings, metrics);
 
         ChoreLoop.Job sweep = tables -> {
             sweeper.sweep(tables.getFirst());
@@ -85,7 +85,7 @@ public final class Maintenance implements AutoCloseable {
                                 deleting),
                         new Plan(
                                 Chore.PACK,
-                                tables -> catalog.upkeep().pack(tables.getFirst(), clock),
+                                tables -> catalog.upkeep().pack(tables.getFirst(), clocks.running()),
                                 1,
                                 TABLES_PACKED_AT_ONCE,
                                 lease,

@@ -181,7 +181,7 @@ class AuditTest {
         warehouse
                 .catalog
                 .upkeep()
-                .finishSweep(table.id, warehouse.catalog.upkeep().raiseFence(table.id));
+                .finishSweep(table.id, warehouse.catalog.upkeep().raiseFence(table.id, Long.MAX_VALUE));
         assertThat(found()).containsExactly(tuple(Kind.LEAKED, key(orphan)));
     }
 

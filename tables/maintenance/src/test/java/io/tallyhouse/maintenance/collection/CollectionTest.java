@@ -201,6 +201,22 @@ class CollectionTest {
         assertThat(table.stored()).containsExactly(committed.getPath());
     }
 
+    @Test
+    void aFastClockMakesNoUploadAnOrphan() {
+        StockTable table = warehouse.createTable(Map.of());
+        table.append(1);
+        warehouse.advance(Warehouse.GRACE);
+        FileEntry upload = table.writer.data(List.of(table.row(2L, "eu")));
+        warehouse.worker.doubted = Duration.ofDays(30);
+        warehouse.memory.groups().cutPower(Duration.ofDays(30));
+        warehouse.advance(Duration.ofDays(1));
+
+        warehouse.collect();
+
+        table.append(upload);
+        assertThat(table.ids()).containsExactly(1L, 2L);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"before raiseFence", "after raiseFence", "after unknownKeys", "after finishSweep"})
     void aCommitStalledPastTheGraceTimeIsRefusedOrKeepsItsFile(String moment) {

@@ -87,6 +87,18 @@ class RowExpiryTest {
     }
 
     @Test
+    void noRowGoesByATimeThatIsInDoubt() {
+        table.append(List.of(row(1, 40), row(2, 0)));
+        expireBy("at");
+        warehouse.worker.doubted = Duration.ofDays(60);
+        warehouse.memory.groups().cutPower(Duration.ofDays(60));
+
+        pass(Duration.ofMinutes(1));
+
+        assertThat(table.ids()).containsExactly(2L);
+    }
+
+    @Test
     void noRowGoesByARuleThatHasJustBeenChanged() {
         table.append(List.of(row(1, 40)));
         expireBy("at");

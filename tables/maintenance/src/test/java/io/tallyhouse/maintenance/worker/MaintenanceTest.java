@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.TestWorker;
 import io.tallyhouse.maintenance.Warehouse;
+import io.tallyhouse.maintenance.WorkerClocks;
 import io.tallyhouse.maintenance.collection.Collector;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.runtime.Settings;
@@ -107,7 +108,7 @@ class MaintenanceTest {
         Maintenance maintenance = Maintenance.start(
                 worker.catalog,
                 worker.store,
-                InstantSource.system(),
+                WorkerClocks.of(InstantSource.system()),
                 new Scheduler(),
                 () -> false,
                 settings,

@@ -2,6 +2,7 @@ package io.tallyhouse.simulation.clients;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tallyhouse.data.decoder.ReaderProcesses;
+import io.tallyhouse.maintenance.WorkerClocks;
 import io.tallyhouse.maintenance.compaction.Compactor;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.store.ObjectStore;
@@ -24,7 +25,7 @@ final class SimulatedCompactor {
                 catalog,
                 store,
                 READERS,
-                () -> Instant.ofEpochMilli(world.wallTimeMs()),
+                WorkerClocks.of(() -> Instant.ofEpochMilli(world.wallTimeMs())),
                 () -> new UUID(
                         world.chance().anyLong() & ~0xF000L | 0x4000,
                         world.chance().anyLong()),

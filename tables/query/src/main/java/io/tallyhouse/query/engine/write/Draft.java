@@ -2,7 +2,7 @@ package io.tallyhouse.query.engine.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.Tenant;
-import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.client.UndatedMetadata;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.query.engine.Change;
 import org.apache.iceberg.BaseTable;
@@ -16,7 +16,6 @@ import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
-import org.apache.iceberg.rest.responses.LoadTableResponse;
 
 /** A table that Iceberg's builders can change without anything being sent, so that the request can be saved first. */
 public final class Draft implements TableOperations {
@@ -25,7 +24,7 @@ public final class Draft implements TableOperations {
     private TableMetadata current;
 
     Draft(JsonNode loaded) {
-        this.base = RestJson.as(LoadTableResponse.class, loaded).tableMetadata();
+        this.base = UndatedMetadata.of(loaded);
         this.current = base;
     }
 
