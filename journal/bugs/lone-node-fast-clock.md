@@ -45,3 +45,7 @@ We made a table record the newest date among all the keys that it has forgotten,
 We did not build a way to lower a fence, since it is unsafe. A sweep deletes by the fence that it was given, however late it runs. With a lower fence, a file that the sweep had just found unknown could be committed, and would then be deleted.
 
 A safer step is untried. A sweep could send its own clock's time, above which the fence would not count. Only sweeps under the fast clock would then fence off later uploads.
+
+## The fence is cured
+
+A sweep now sends [a time that its node is sure of](../design/deleting-by-age.md), so a fast clock neither deletes uploads nor has them refused. The 410 for keys remains.

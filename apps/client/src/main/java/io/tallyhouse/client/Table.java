@@ -310,7 +310,8 @@ public final class Table {
     }
 
     private <U extends PendingUpdate<?>> void alter(Function<BaseTable, U> begin, Consumer<U> change) {
-        Alteration alteration = new Alteration(rest, route, UndatedMetadata.of(rest.get(route.with("snapshots", "refs"))));
+        Alteration alteration =
+                new Alteration(rest, route, UndatedMetadata.of(rest.get(route.with("snapshots", "refs"))));
         adopt(Layout.of(alteration.current()));
         try {
             U update = begin.apply(new BaseTable(alteration, name.toString()));

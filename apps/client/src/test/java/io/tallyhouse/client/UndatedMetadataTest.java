@@ -21,7 +21,10 @@ class UndatedMetadataTest {
         TableMetadata made = TableMetadata.newTableMetadata(schema, PartitionSpec.unpartitioned(), "s3://t", Map.of());
         long laterMs = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
         ObjectNode metadata = JsonUtil.parse(TableMetadataParser.toJson(made), ObjectNode.class::cast);
-        metadata.put("last-updated-ms", laterMs).put("current-snapshot-id", 1).put("last-sequence-number", 1).remove("refs");
+        metadata.put("last-updated-ms", laterMs)
+                .put("current-snapshot-id", 1)
+                .put("last-sequence-number", 1)
+                .remove("refs");
         metadata.putArray("snapshots")
                 .addObject()
                 .put("snapshot-id", 1)
@@ -29,8 +32,12 @@ class UndatedMetadataTest {
                 .put("timestamp-ms", laterMs)
                 .put("manifest-list", "s3://t/list");
         metadata.putArray("snapshot-log").addObject().put("snapshot-id", 1).put("timestamp-ms", laterMs);
-        metadata.putArray("metadata-log").addObject().put("metadata-file", "s3://t/1").put("timestamp-ms", laterMs);
-        JsonNode loaded = metadata.objectNode().put("metadata-location", "s3://t/2").set("metadata", metadata);
+        metadata.putArray("metadata-log")
+                .addObject()
+                .put("metadata-file", "s3://t/1")
+                .put("timestamp-ms", laterMs);
+        JsonNode loaded =
+                metadata.objectNode().put("metadata-location", "s3://t/2").set("metadata", metadata);
 
         TableMetadata base = UndatedMetadata.of(loaded);
 

@@ -151,8 +151,8 @@ public final class Node implements AutoCloseable {
         Roster atStart = Roster.read(directory.mapFile());
         transport.setPeers(addressBook(atStart, new Roster(List.of(), atStart.removed(), Set.of())));
         own(new ClockSync(clock, transport, transport::peers));
-        ReplicationService replication =
-                own(ReplicationService.start(directory.replicas(), transport, settings, metrics, scheduler, clock.machineUnlessWrong()));
+        ReplicationService replication = own(ReplicationService.start(
+                directory.replicas(), transport, settings, metrics, scheduler, clock.machineUnlessWrong()));
         ClusterService cluster = own(ClusterService.start(
                 new NodeHome(directory, transport, vouched || replication.diskWasProvenCurrent()),
                 config.members(),
@@ -369,9 +369,10 @@ public final class Node implements AutoCloseable {
     private void startUpkeep(Housekeeper housekeeper, Catalog catalog, ObjectStore objects, ChoreOffers offers) {
         Set<Role> roles = config.self().roles();
         if (roles.contains(Role.WORKER)) {
-            WorkerClocks clocks = new WorkerClocks(clock, own(SureClock.start(config.directory().resolve(SureClock.FILE), clock)));
-            Maintenance worker = own(
-                    Maintenance.start(catalog, objects, clocks, scheduler, housekeeper::shouldYield, settings, metrics));
+            WorkerClocks clocks = new WorkerClocks(
+                    clock, own(SureClock.start(config.directory().resolve(SureClock.FILE), clock)));
+            Maintenance worker = own(Maintenance.start(
+                    catalog, objects, clocks, scheduler, housekeeper::shouldYield, settings, metrics));
             offers.deliverTo(worker::offer);
         }
         catalog.upkeep().onDue(offers);

@@ -103,7 +103,9 @@ final class SureClock implements InstantSource, AutoCloseable {
                         file, (known.sureMs() + " " + known.doubtedMs() + " " + known.doubtedForMs()).getBytes(UTF_8));
             }
         } catch (IOException problem) {
-            LOG.warn("Cannot save the time, so rows and orphans may go a day late after a restart: {}", problem.toString());
+            LOG.warn(
+                    "Cannot save the time, so rows and orphans may go a day late after a restart: {}",
+                    problem.toString());
         }
         return now.isPresent();
     }
@@ -141,8 +143,9 @@ final class SureClock implements InstantSource, AutoCloseable {
 
     private static @Nullable State read(Path file) {
         try {
-            List<String> numbers = Splitter.on(' ').splitToList(Files.readString(file));
-            return new State(Long.parseLong(numbers.get(0)), Long.parseLong(numbers.get(1)), Long.parseLong(numbers.get(2)));
+            List<String> numbers = List.of(Files.readString(file).split(" ", -1));
+            return new State(
+                    Long.parseLong(numbers.get(0)), Long.parseLong(numbers.get(1)), Long.parseLong(numbers.get(2)));
         } catch (NoSuchFileException firstStart) {
             return null;
         } catch (IOException | RuntimeException damaged) {

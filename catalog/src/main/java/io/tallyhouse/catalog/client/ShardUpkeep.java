@@ -10,8 +10,8 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.tallyhouse.catalog.client.buffer.BufferPacker;
 import io.tallyhouse.catalog.client.shard.ShardClient;
-import io.tallyhouse.catalog.client.shard.ShardReply.Refused;
 import io.tallyhouse.catalog.client.shard.ShardReply;
+import io.tallyhouse.catalog.client.shard.ShardReply.Refused;
 import io.tallyhouse.catalog.protocol.tables.Nothing;
 import io.tallyhouse.catalog.protocol.tables.ObjectWrite;
 import io.tallyhouse.catalog.protocol.tables.Queue;
@@ -24,12 +24,12 @@ import io.tallyhouse.catalog.protocol.tables.Target;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.catalog.Upkeep.Chore;
 import io.tallyhouse.model.catalog.Upkeep.CompactionEnd;
 import io.tallyhouse.model.catalog.Upkeep.CompactionStart;
 import io.tallyhouse.model.catalog.Upkeep.Doomed;
 import io.tallyhouse.model.catalog.Upkeep.Fence;
-import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.upgrade.Change;
 import java.time.Duration;
@@ -157,9 +157,10 @@ public final class ShardUpkeep implements Upkeep {
         // Behind the fence, a pack that a rebuild has forgotten would pass for an orphan.
         packer.recoverPacks(table);
         TableCommand.Builder raise = command(target(table));
-        var fence = shards.execute(shards.has(Change.FENCE_BY_SURE_TIME)
-                        ? raise.setRaiseFenceByWallMs(sureTimeMs)
-                        : raise.setRaiseFence(Nothing.getDefaultInstance()))
+        var fence = shards.execute(
+                        shards.has(Change.FENCE_BY_SURE_TIME)
+                                ? raise.setRaiseFenceByWallMs(sureTimeMs)
+                                : raise.setRaiseFence(Nothing.getDefaultInstance()))
                 .getFence();
         return new Fence(fence.getBeforeWallMs(), fence.getLast());
     }

@@ -140,9 +140,11 @@ final class RebuiltShardTest {
                 .orElseThrow()
                 .writtenAtMs();
 
-        assertThat(table.catalog.upkeep().raiseFence(table.id, Long.MAX_VALUE).beforeMs()).isLessThan(writtenAtMs);
+        assertThat(table.catalog.upkeep().raiseFence(table.id, Long.MAX_VALUE).beforeMs())
+                .isLessThan(writtenAtMs);
         table.memory.advance(Duration.ofDays(4));
-        assertThat(table.catalog.upkeep().raiseFence(table.id, Long.MAX_VALUE).beforeMs()).isGreaterThan(writtenAtMs);
+        assertThat(table.catalog.upkeep().raiseFence(table.id, Long.MAX_VALUE).beforeMs())
+                .isGreaterThan(writtenAtMs);
     }
 
     @Test

@@ -50,7 +50,12 @@ public final class ReplicationService implements AutoCloseable {
 
     /** Shares the node's scheduler with its other long work. */
     public static ReplicationService start(
-            Path directory, Transport transport, Settings settings, MeterRegistry metrics, Scheduler scheduler, InstantSource wallClock) {
+            Path directory,
+            Transport transport,
+            Settings settings,
+            MeterRegistry metrics,
+            Scheduler scheduler,
+            InstantSource wallClock) {
         return start(
                 directory,
                 transport,

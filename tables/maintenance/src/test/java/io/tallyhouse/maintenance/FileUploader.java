@@ -121,7 +121,7 @@ public final class FileUploader {
                             new TableFileIO(warehouse.store, table.id).newOutputFile(TablePaths.uri(table.id, path)))
                     .schema(schema)
                     .set("write.parquet.compression-codec", "zstd")
-.setAll(properties)
+                    .setAll(properties)
                     .createWriterFunc(GenericParquetWriter::create)
                     .build();
             try (file) {

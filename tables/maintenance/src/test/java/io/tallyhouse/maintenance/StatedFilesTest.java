@@ -61,11 +61,15 @@ class StatedFilesTest {
     void boundsThatLeaveOutARowGroupHideNoRow(boolean isFromFormerRelease) {
         StockTable table = warehouse.createTable(Map.of());
         FileEntry[] files = new FileEntry[9];
-        Arrays.setAll(files, _ -> stating(
-                table.writer.parquet(
-                        StockTable.EVENTS, List.of(table.row(1L, "eu"), table.row(2L, "z".repeat(5000))), A_GROUP_FOR_EACH_ROW),
-                2,
-                "eu"));
+        Arrays.setAll(
+                files,
+                _ -> stating(
+                        table.writer.parquet(
+                                StockTable.EVENTS,
+                                List.of(table.row(1L, "eu"), table.row(2L, "z".repeat(5000))),
+                                A_GROUP_FOR_EACH_ROW),
+                        2,
+                        "eu"));
 
         if (isFromFormerRelease) {
             table.appendUnproved(files);
@@ -142,12 +146,15 @@ class StatedFilesTest {
         StockTable table = partitioned(spec -> spec.identity("id"));
         FileEntry bare = table.writer.data(List.of(table.row(1L, "eu")));
         FileEntry stated = stating(bare, 1, 1L);
-        StoredObject object = warehouse.store.stat(TablePaths.key(table.id, bare.getPath())).orElseThrow();
+        StoredObject object =
+                warehouse.store.stat(TablePaths.key(table.id, bare.getPath())).orElseThrow();
         Receipt.Builder receipt = Receipt.newBuilder().setSizeBytes(object.size());
         Numbering.describe(Footers.read(warehouse.store, object, 0, (int) object.size()), receipt);
-        Predicate<FileEntry> isSpared = file -> KnownUploads.of(file, receipt.build(), table.layout(), receipt::getNumbering)
-                        .isPresent()
-                || KnownUploads.ofOtherColumns(file, receipt.build(), table.layout()).isPresent();
+        Predicate<FileEntry> isSpared =
+                file -> KnownUploads.of(file, receipt.build(), table.layout(), receipt::getNumbering)
+                                .isPresent()
+                        || KnownUploads.ofOtherColumns(file, receipt.build(), table.layout())
+                                .isPresent();
 
         assertThat(isSpared)
                 .accepts(stated)
@@ -172,7 +179,9 @@ class StatedFilesTest {
 
     private StockTable partitioned(UnaryOperator<PartitionSpec.Builder> fields) {
         return warehouse.createTable(
-                StockTable.EVENTS, fields.apply(PartitionSpec.builderFor(StockTable.EVENTS)).build(), Map.of());
+                StockTable.EVENTS,
+                fields.apply(PartitionSpec.builderFor(StockTable.EVENTS)).build(),
+                Map.of());
     }
 
     private static FileEntry upload(StockTable table, Form form, Record... rows) throws IOException {
@@ -202,7 +211,8 @@ class StatedFilesTest {
         return Pages.files(
                 warehouse.catalog.tables(),
                 table.id,
-                FileScan.newBuilder().setFilterJson(Filter.of(StockTable.EVENTS, filter).toJson()));
+                FileScan.newBuilder()
+                        .setFilterJson(Filter.of(StockTable.EVENTS, filter).toJson()));
     }
 
     private void remove(StockTable table, Expression filter) {
@@ -210,7 +220,12 @@ class StatedFilesTest {
                 .setReadSnapshotId(table.head().getSnapshotId())
                 .addSnapshots(SnapshotDraft.newBuilder().setOperation(Operation.DELETE))
                 .build();
-        warehouse.catalog.commits().removePartitions(
-                table.ref, new PartitionRemoval(commit, Filter.of(StockTable.EVENTS, filter).toJson(), 0));
+        warehouse
+                .catalog
+                .commits()
+                .removePartitions(
+                        table.ref,
+                        new PartitionRemoval(
+                                commit, Filter.of(StockTable.EVENTS, filter).toJson(), 0));
     }
 }

@@ -45,7 +45,6 @@ public final class TestWorker {
     /** How far the time is ahead of what this worker is sure of. */
     public Duration doubted = Duration.ZERO;
 
-
     private final InstantSource clock;
 
     public TestWorker(Catalog real, ObjectStore realStore, InstantSource clock, Settings settings) {
@@ -62,7 +61,8 @@ public final class TestWorker {
         collector = new Collector(catalog.upkeep(), store, _ -> {}, metrics);
         InstantSource sure = () -> clock.instant().minus(doubted);
         sweeper = new OrphanSweeper(catalog.upkeep(), store, sure, _ -> {}, metrics);
-        compactor = new Compactor(catalog, store, READERS, new WorkerClocks(clock, sure), UUID::randomUUID, settings, metrics);
+        compactor = new Compactor(
+                catalog, store, READERS, new WorkerClocks(clock, sure), UUID::randomUUID, settings, metrics);
         audit = new Audit(catalog, store, clock);
     }
 

@@ -153,7 +153,8 @@ final class CommitJson {
         KnownUploads.of(entry, receipt, layout, numbering)
                 .ifPresentOrElse(
                         commit::addKnownUploads,
-                        () -> KnownUploads.ofOtherColumns(entry, receipt, layout).ifPresent(commit::addUploadsOfOtherColumns));
+                        () -> KnownUploads.ofOtherColumns(entry, receipt, layout)
+                                .ifPresent(commit::addUploadsOfOtherColumns));
     }
 
     private static Operation operation(String name) {

@@ -13,6 +13,7 @@ import io.tallyhouse.data.filing.MisfiledRows;
 import io.tallyhouse.data.formats.StoredTypes;
 import io.tallyhouse.data.maps.RepeatedKeys;
 import io.tallyhouse.data.parquet.NewFileTypes;
+import io.tallyhouse.data.pruning.PartitionFit;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -32,7 +33,6 @@ import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.LargeWork;
-import io.tallyhouse.data.pruning.PartitionFit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,8 @@ final class ColumnChecks {
      * @param statistics those of the file's by which a filter may skip it
      * @param mayBeMisfiled only its rows can tell whether they are in its partition
      */
-    private record Finding(List<ColumnMetrics> statistics, boolean isProved, boolean mayRepeatKeys, boolean mayBeMisfiled) {
+    private record Finding(
+            List<ColumnMetrics> statistics, boolean isProved, boolean mayRepeatKeys, boolean mayBeMisfiled) {
         void applyTo(FileEntry.Builder file) {
             file.clearColumns().addAllColumns(statistics).setStatisticsProved(isProved && file.getStatisticsProved());
         }
@@ -238,9 +239,11 @@ final class ColumnChecks {
                             }
                             return new Finding(
                                     StatedMetrics.proved(file, footer.metrics(), identified),
- true,
+                                    true,
                                     footer.mayRepeatKeys() && rules.forNewRows() && file.getKind() == FileKind.DATA,
- rules.places(file) && !rules.fit(file).isShownBy(footer.metrics().byId(identified), file));
+                                    rules.places(file)
+                                            && !rules.fit(file)
+                                                    .isShownBy(footer.metrics().byId(identified), file));
                         })
                         .orElse(nothing);
             }
@@ -308,7 +311,8 @@ final class ColumnChecks {
         change.getAddedPartsList().stream()
                 .filter(added -> added.getKind() == DefinitionPart.Kind.SPEC)
                 .forEach(spec -> specs.put(
-                        spec.getId(), JsonUtil.parse(spec.getJson(), json -> PartitionSpecParser.fromJson(schema, json))));
+                        spec.getId(),
+                        JsonUtil.parse(spec.getJson(), json -> PartitionSpecParser.fromJson(schema, json))));
         return specs;
     }
 
@@ -372,7 +376,13 @@ final class ColumnChecks {
 
         TableLayout layout() {
             return new TableLayout(
-                    definition.toBuilder().setCurrentSchemaId(schema.schemaId()).clearView().build(), schema, specs, Map.of());
+                    definition.toBuilder()
+                            .setCurrentSchemaId(schema.schemaId())
+                            .clearView()
+                            .build(),
+                    schema,
+                    specs,
+                    Map.of());
         }
 
         private void checkNames(StoredColumn root, String location) {

@@ -45,7 +45,8 @@ record RemovedPartitions(Tables tables, TableId table, TableLayout layout, Parti
     void addTo(CommitParts parts) {
         forEachPage(
                 FileScan.newBuilder().setWithoutStatistics(true).setLimit(PAGE_FILES),
-                files -> files.forEach(file -> parts.add(Removal.newBuilder().setPath(file.getPath()).build())));
+                files -> files.forEach(file ->
+                        parts.add(Removal.newBuilder().setPath(file.getPath()).build())));
     }
 
     private void forEachPage(FileScan.Builder scan, Consumer<List<FileEntry>> action) {

@@ -32,8 +32,9 @@ final class ChunkBounds {
             }
         }
         FileEntry.Builder bounds = FileEntry.newBuilder()
-.setRecordCount(1)
-.setStatisticsProved(entries.stream().allMatch(entry -> EntrySketch.hasProvedStatistics(entry.encoded())));
+                .setRecordCount(1)
+                .setStatisticsProved(
+                        entries.stream().allMatch(entry -> EntrySketch.hasProvedStatistics(entry.encoded())));
         for (Column column : columns) {
             if (column.files == entries.size()) {
                 bounds.addColumnsBuilder()

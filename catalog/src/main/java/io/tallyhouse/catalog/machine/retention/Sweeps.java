@@ -65,7 +65,8 @@ public final class Sweeps {
                     .build();
         }
         table.row
-                .setFenceWallMs(Math.max(table.row.getFenceWallMs(), Math.min(table.now.wallTimeMs(), sureWallMs) - graceMs))
+                .setFenceWallMs(
+                        Math.max(table.row.getFenceWallMs(), Math.min(table.now.wallTimeMs(), sureWallMs) - graceMs))
                 .setFenceTimeMs(table.now.logTimeMs() - graceMs);
         return Fence.newBuilder().setBeforeWallMs(table.row.getFenceWallMs()).build();
     }

@@ -23,7 +23,8 @@ public final class FooterMetrics {
 
     private static final Comparator<Identified> BY_ID = Comparator.comparingInt(Identified::id);
 
-    private record Identified(int id, boolean isRepeated, @Nullable ShownColumn shown) {}
+    private record Identified(
+            int id, boolean isRepeated, @Nullable ShownColumn shown) {}
 
     private final Elements nodes;
     private final int[] leaves;
@@ -66,7 +67,8 @@ public final class FooterMetrics {
         for (Identified column : inOrderOfIds(root)) {
             ShownColumn shown = column.shown();
             if (!column.isRepeated()) {
-                byId.put(column.id(), shown == null ? ColumnMetrics.getDefaultInstance() : shown.toMetrics(column.id()));
+                byId.put(
+                        column.id(), shown == null ? ColumnMetrics.getDefaultInstance() : shown.toMetrics(column.id()));
             }
         }
         return byId;
@@ -87,7 +89,8 @@ public final class FooterMetrics {
             Identified column = columns.get(position);
             ShownColumn shown = column.shown();
             // Of columns that share an id, the last counts.
-            boolean counts = position + 1 == columns.size() || columns.get(position + 1).id() != column.id();
+            boolean counts =
+                    position + 1 == columns.size() || columns.get(position + 1).id() != column.id();
             if (counts && (shown != null || column.isRepeated())) {
                 digested.accept(shown == null ? digests.ofUnfiltered(column.id()) : shown.digest(column.id(), digests));
                 left--;
@@ -109,7 +112,8 @@ public final class FooterMetrics {
             if (!column.children().isEmpty()) {
                 collect(column, isRepeated || !column.type().equals(StoredColumn.STRUCT), columns);
             } else if (column.id() != null) {
-                columns.add(new Identified(column.id(), isRepeated, isRepeated || !isWhole ? null : byNode[column.node()]));
+                columns.add(
+                        new Identified(column.id(), isRepeated, isRepeated || !isWhole ? null : byNode[column.node()]));
             }
         }
     }

@@ -1,11 +1,11 @@
 package io.tallyhouse.data.columns;
 
+import io.tallyhouse.data.pruning.PartitionFit;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.store.Receipt;
-import io.tallyhouse.data.pruning.PartitionFit;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -18,7 +18,8 @@ public final class KnownUploads {
      *
      * @param numbering of the schema that the commit is for
      */
-    public static Optional<KnownUpload> of(FileEntry entry, Receipt receipt, TableLayout layout, Supplier<Long> numbering) {
+    public static Optional<KnownUpload> of(
+            FileEntry entry, Receipt receipt, TableLayout layout, Supplier<Long> numbering) {
         boolean numberedRightly = receipt.hasNumbering()
                 && (receipt.getNumbering() == Numbering.NONE || receipt.getNumbering() == numbering.get());
         boolean isKnown = receipt.getSizeBytes() == entry.getSizeBytes()

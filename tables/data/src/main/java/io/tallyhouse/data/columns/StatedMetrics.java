@@ -27,7 +27,10 @@ public final class StatedMetrics {
         Set<Integer> repeated = footer.repeatedIds(identified);
         return file.getColumnsList().stream()
                 .filter(stated -> repeated.contains(stated.getFieldId())
-                        || isProved(stated, shown.getOrDefault(stated.getFieldId(), ColumnMetrics.getDefaultInstance()), file))
+                        || isProved(
+                                stated,
+                                shown.getOrDefault(stated.getFieldId(), ColumnMetrics.getDefaultInstance()),
+                                file))
                 .toList();
     }
 

@@ -4,12 +4,12 @@ import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.data.decoder.RowFile;
 import io.tallyhouse.data.decoder.RowFiles;
 import io.tallyhouse.data.decoder.UnreadableFileException;
+import io.tallyhouse.data.pruning.PartitionFit;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
-import io.tallyhouse.data.pruning.PartitionFit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,9 +33,11 @@ public record MisfiledRows(ReaderProcesses readers, ObjectStore store, TableId t
         try {
             rows.forEachRow(fit.columns(), (row, position) -> {
                 if (found.isEmpty()) {
-                    misplaced.apply(row).ifPresent(column -> found.add(
-                            "file '%s', row %d: the value of '%s' is not in the file's partition"
-                                    .formatted(TablePaths.uri(table, file.getPath()), position + 1, column)));
+                    misplaced
+                            .apply(row)
+                            .ifPresent(column ->
+                                    found.add("file '%s', row %d: the value of '%s' is not in the file's partition"
+                                            .formatted(TablePaths.uri(table, file.getPath()), position + 1, column)));
                 }
             });
         } catch (UnreadableFileException problem) {

@@ -5,11 +5,11 @@ import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.decoder.UnreadableFileException;
 import io.tallyhouse.data.pruning.Filter;
+import io.tallyhouse.data.pruning.PartitionFit;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoredObject;
-import io.tallyhouse.data.pruning.PartitionFit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,8 +46,8 @@ public final class StrayRows {
         if (unproved.isEmpty()) {
             return;
         }
-        List<Optional<StoredObject>> objects =
-                search.store().findAll(Lists.transform(unproved, file -> TablePaths.key(search.table(), file.getPath())));
+        List<Optional<StoredObject>> objects = search.store()
+                .findAll(Lists.transform(unproved, file -> TablePaths.key(search.table(), file.getPath())));
         // A file that the store has lost has no row left to lose.
         List<Optional<FileEntry>> toRead = IntStream.range(0, unproved.size())
                 .filter(index -> objects.get(index).isPresent())
@@ -55,7 +55,8 @@ public final class StrayRows {
                 .gather(Gatherers.mapConcurrent(
                         FOOTERS_AT_ONCE,
                         index -> Optional.of(unproved.get(index))
-                                .filter(file -> !isShownByFooter(file, objects.get(index).orElseThrow()))))
+                                .filter(file -> !isShownByFooter(
+                                        file, objects.get(index).orElseThrow()))))
                 .toList();
         toRead.forEach(file -> file.ifPresent(this::refuseByRows));
     }

@@ -2,8 +2,8 @@ package io.tallyhouse.data.pruning;
 
 import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
-import io.tallyhouse.data.partition.Derivation.Kind;
 import io.tallyhouse.data.partition.Derivation;
+import io.tallyhouse.data.partition.Derivation.Kind;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Comparator;

@@ -12,7 +12,6 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.TableLayout;
-import org.apache.iceberg.transforms.Transform;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,14 +20,17 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.transforms.UnknownTransform;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +66,11 @@ public final class PartitionFit {
 
     /** For the fields by which this filter judges the table's files. */
     public PartitionFit(TableLayout table, int specId, Filter filter) {
-        this(table.spec(specId), table.schema(), filter.fieldIds()::contains, Definitions.edition(table.definition()) > 0);
+        this(
+                table.spec(specId),
+                table.schema(),
+                filter.fieldIds()::contains,
+                Definitions.edition(table.definition()) > 0);
     }
 
     private PartitionFit(PartitionSpec spec, Schema schema, IntPredicate matters, boolean mayBeOfFirstRelease) {
@@ -94,9 +100,11 @@ public final class PartitionFit {
 
     /** By the entry's statistics, which must have been proved. */
     public boolean isStatedBy(FileEntry file) {
-        return fields.stream().allMatch(field -> file.getColumnsList().stream()
-                .anyMatch(column -> column.getFieldId() == field.sourceId()
-                        && isShownBy(TrustedMetrics.asStated(file, column, field.type()), field, field.in(file))));
+        return fields.stream()
+                .allMatch(field -> file.getColumnsList().stream()
+                        .anyMatch(column -> column.getFieldId() == field.sourceId()
+                                && isShownBy(
+                                        TrustedMetrics.asStated(file, column, field.type()), field, field.in(file))));
     }
 
     /** @param footer has each column of the file, by its field id. One that it lacks is null, or the partition's value */
@@ -119,10 +127,16 @@ public final class PartitionFit {
         Schema columns = columns();
         List<@Nullable Object> partition = new ArrayList<>();
         fields.forEach(field -> partition.add(field.in(file)));
+        List<List<Integer>> paths = fields.stream()
+                .map(field -> positions(columns.asStruct(), field.sourceId()))
+                .toList();
         return row -> {
             for (int index = 0; index < fields.size(); index++) {
                 Field field = fields.get(index);
-                Object value = columns.accessorForField(field.sourceId()).get(row);
+                Object value = row;
+                for (int position : paths.get(index)) {
+                    value = value instanceof StructLike struct ? struct.get(position, Object.class) : null;
+                }
                 if (value instanceof ByteBuffer text && field.type().typeId() == Type.TypeID.STRING) {
                     value = UTF_8.decode(text.duplicate()).toString();
                 }
@@ -132,6 +146,19 @@ public final class PartitionFit {
             }
             return Optional.empty();
         };
+    }
+
+    /** Iceberg's own accessors refuse text that comes as bytes. Empty if the struct lacks the field. */
+    private static List<Integer> positions(Types.StructType struct, int fieldId) {
+        for (int position = 0; position < struct.fields().size(); position++) {
+            Types.NestedField field = struct.fields().get(position);
+            List<Integer> inner =
+                    field.type() instanceof Types.StructType nested ? positions(nested, fieldId) : List.of();
+            if (field.fieldId() == fieldId || !inner.isEmpty()) {
+                return Stream.concat(Stream.of(position), inner.stream()).toList();
+            }
+        }
+        return List.of();
     }
 
     private static boolean isShownBy(ColumnMetrics column, Field field, @Nullable Object partition) {
@@ -168,7 +195,8 @@ public final class PartitionFit {
             return null;
         }
         return switch (type.typeId()) {
-            case INTEGER, DATE -> Bounds.integer(bound) == (int) Bounds.integer(bound) ? (int) Bounds.integer(bound) : null;
+            case INTEGER, DATE ->
+                Bounds.integer(bound) == (int) Bounds.integer(bound) ? (int) Bounds.integer(bound) : null;
             case LONG, TIME, TIMESTAMP -> Bounds.integer(bound);
             case FLOAT, DOUBLE -> Bounds.floating(bound);
             case STRING -> bound.isValidUtf8() ? bound.toStringUtf8() : null;

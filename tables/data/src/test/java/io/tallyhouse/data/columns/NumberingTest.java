@@ -26,7 +26,7 @@ import org.apache.iceberg.types.Types.StructType;
 import org.junit.jupiter.api.Test;
 
 class NumberingTest {
-    /** Nodes of two releases check each other's receipts. The hash was taken from the code of 0.5.0. */
+    /** Nodes of two releases check each other's receipts. The hash was taken from the code of 0.7.0. */
     @Test
     void receiptsOfAllKindsOfFootersAreThoseThatEarlierReleasesGave() throws IOException {
         RandomFooters footers = new RandomFooters(new Random(1));
@@ -37,7 +37,7 @@ class NumberingTest {
             Numbering.describe(RandomFooters.withTrailer(footer % 2 == 0 ? sound : footers.damage(sound)), receipt);
             all.putBytes(receipt.build().toByteArray());
         }
-        assertThat(all.hash()).hasToString("6ec9485a1fdbe0c2");
+        assertThat(all.hash()).hasToString("466b46d4e38a9512");
     }
 
     @Test

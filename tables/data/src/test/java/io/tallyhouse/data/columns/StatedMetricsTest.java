@@ -78,8 +78,7 @@ class StatedMetricsTest {
         Receipt.Builder receipt = Receipt.newBuilder();
         Numbering.describe(file.toByteArray(), receipt);
 
-        assertThat(StatedMetrics.proved(entry, footer.metrics(), footer.root()))
-                .hasSize(expected ? 1 : 0);
+        assertThat(StatedMetrics.proved(entry, footer.metrics(), footer.root())).hasSize(expected ? 1 : 0);
         assertThat(StatedMetrics.areConfirmed(entry, receipt.build())).isEqualTo(expected);
     }
 }

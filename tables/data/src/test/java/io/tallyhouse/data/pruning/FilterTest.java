@@ -111,7 +111,7 @@ class FilterTest {
 
     @Test
     void keepsAFileWhoseStatisticsAreFaulty() {
-        FileEntry.Builder uncounted = file("double", 1.0, 2.0);
+        FileEntry.Builder uncounted = file("double", 1.0, 2.0).setStatisticsProved(true);
         FileEntry.Builder sound = uncounted.clone();
         sound.getColumnsBuilder(0).setNanCount(0);
         FileEntry.Builder halfBounded = sound.clone();

@@ -5,8 +5,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.maintenance.Pages;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.Upkeep.Fence;
 import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.catalog.Upkeep.Fence;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.StoredObject;
@@ -27,7 +27,8 @@ public final class OrphanSweeper {
     private final Counter deleted;
 
     /** @param pace blocks until that many objects may be deleted */
-    public OrphanSweeper(Upkeep upkeep, ObjectStore store, InstantSource sureClock, IntConsumer pace, MeterRegistry metrics) {
+    public OrphanSweeper(
+            Upkeep upkeep, ObjectStore store, InstantSource sureClock, IntConsumer pace, MeterRegistry metrics) {
         this.sureClock = sureClock;
         this.upkeep = upkeep;
         this.store = store;

@@ -10,7 +10,6 @@ import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.TablePaths;
 import java.nio.charset.StandardCharsets;
@@ -37,7 +36,7 @@ class RowAuditTest {
         List<FileEntry> files = LongStream.range(0, 12)
                 .mapToObj(id -> table.writer.inPartition(id % 3 == 0 ? id + 1 : -id, rowsWithIds(-id)))
                 .toList();
-        table.commit(Operation.APPEND, files, List.of());
+        table.appendUnproved(files.toArray(FileEntry[]::new));
 
         assertThat(problems())
                 .containsExactlyInAnyOrderElementsOf(Stream.of(0, 3, 6, 9)
@@ -59,7 +58,7 @@ class RowAuditTest {
                         .setPartition(Partitions.encode(spec, StockTable.record(spec.partitionType(), 1L, "text")))
                         .build())
                 .toList();
-        table.commit(Operation.APPEND, files, List.of());
+        table.appendUnproved(files.toArray(FileEntry[]::new));
         table.evolve(StockTable.EVENTS.findField("id"));
 
         assertThat(problems()).containsExactly("MISFILED " + key(files.getLast()));

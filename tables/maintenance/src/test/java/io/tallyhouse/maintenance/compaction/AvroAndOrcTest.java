@@ -38,7 +38,6 @@ import org.apache.iceberg.formats.FormatModelRegistry;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.DeleteSchemaUtil;
 import org.apache.iceberg.mapping.MappingUtil;
-import org.apache.iceberg.orc.ORC;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,9 +98,12 @@ class AvroAndOrcTest {
         List<Record> rows = Lists.transform(StockTable.range(0, 3000), id -> table.row(id, "eu"));
         String data = TablePaths.uri(
                 table.id,
-                table.append(table.writer.inFormat(format, StockTable.EVENTS, rows)).getPath());
+                table.append(table.writer.inFormat(format, StockTable.EVENTS, rows))
+                        .getPath());
         Schema positions = DeleteSchemaUtil.pathPosSchema();
-        table.delete(table.writer.inFormat(
+        table.delete(table
+                .writer
+                .inFormat(
                         format,
                         positions,
                         Lists.transform(
@@ -143,7 +145,8 @@ class AvroAndOrcTest {
     @ValueSource(strings = {"AVRO", "ORC"})
     void aDamagedFileLosesItsDeletedRowsToo(FileFormat format) throws IOException {
         StockTable table = warehouse.createTable(Map.of());
-        byte[] whole = FileUploader.written(format, StockTable.EVENTS, List.of(table.row(7L, "eu"), table.row(8L, "eu")));
+        byte[] whole =
+                FileUploader.written(format, StockTable.EVENTS, List.of(table.row(7L, "eu"), table.row(8L, "eu")));
         FileEntry cut = table.append(table.writer.bytes(Arrays.copyOf(whole, whole.length - 20), 2).toBuilder()
                 .setFormat(format.name())
                 .build());

@@ -210,7 +210,7 @@ class RefilingTest {
                         .toList());
         LongSummaryStatistics micros =
                 bounded.stream().mapToLong(DateTimeUtil::microsFromTimestamptz).summaryStatistics();
-        return table.append(table.writer.inPartition(year - 1970, file).toBuilder()
+        return table.appendUnseen(table.writer.inPartition(year - 1970, file).toBuilder()
                 .addColumns(ColumnMetrics.newBuilder()
                         .setFieldId(2)
                         .setOrder(Bounds.orderOf(TIME))

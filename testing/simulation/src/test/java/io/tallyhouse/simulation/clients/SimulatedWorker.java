@@ -31,7 +31,8 @@ final class SimulatedWorker {
         this.world = world;
         this.shards = shards;
         this.collector = new Collector(inOneBatch(shards.catalog().upkeep()), store, _ -> {}, metrics);
-        this.sweeper = new OrphanSweeper(shards.catalog().upkeep(), store, () -> Instant.ofEpochMilli(Long.MAX_VALUE), _ -> {}, metrics);
+        this.sweeper = new OrphanSweeper(
+                shards.catalog().upkeep(), store, () -> Instant.ofEpochMilli(Long.MAX_VALUE), _ -> {}, metrics);
     }
 
     /** The collector would send a second batch from a second thread, and only one thing may run at a time. */

@@ -351,10 +351,14 @@ class SqlReadsIT extends SqlTest {
         Path file = write("SELECT unnest([0, 2])::BIGINT AS id", "id: 1");
         String location = upload(table, file);
         String path = location.substring(table.location().length() + 1);
-        Receipt receipt = UploadReceipts.statementOf(table.storage().takeReceipt(location).orElseThrow());
+        Receipt receipt =
+                UploadReceipts.statementOf(table.storage().takeReceipt(location).orElseThrow());
         ByteString zero = ByteString.copyFrom(new byte[Long.BYTES]);
         var commit = io.tallyhouse.model.catalog.Commit.newBuilder();
-        commit.addKnownUploadsBuilder().setPath(path).setWriteId(receipt.getWriteId()).setWrittenAtMs(receipt.getWrittenAtMs());
+        commit.addKnownUploadsBuilder()
+                .setPath(path)
+                .setWriteId(receipt.getWriteId())
+                .setWrittenAtMs(receipt.getWrittenAtMs());
         commit.addSnapshotsBuilder()
                 .setOperation(Operation.APPEND)
                 .addAddBuilder()
@@ -369,8 +373,11 @@ class SqlReadsIT extends SqlTest {
                 .setLower(zero)
                 .setUpper(zero);
         // The peer stays at the oldest level.
-        try (CatalogPeer peer = new CatalogPeer(CLUSTER.local(), CLUSTER.admin().cluster().shards())) {
-            peer.catalog().commits().commit(TableRef.byId(TableId.fromUuid(table.uuid()).orElseThrow()), commit.build());
+        try (CatalogPeer peer =
+                new CatalogPeer(CLUSTER.local(), CLUSTER.admin().cluster().shards())) {
+            peer.catalog()
+                    .commits()
+                    .commit(TableRef.byId(TableId.fromUuid(table.uuid()).orElseThrow()), commit.build());
         }
 
         run("DELETE FROM t WHERE id < 1");

@@ -48,15 +48,18 @@ final class WholeFiles {
                     unproved.add(file);
                 }
             }
-            ParallelSteps.map(unproved, FOOTERS_AT_ONCE, file -> Optional.of(file).filter(this::isWholeByFooter))
-                    .forEach(found -> found.ifPresent(file -> whole.add(file.file().location())));
+            ParallelSteps.map(
+                            unproved, FOOTERS_AT_ONCE, file -> Optional.of(file).filter(this::isWholeByFooter))
+                    .forEach(found ->
+                            found.ifPresent(file -> whole.add(file.file().location())));
         }
         return whole;
     }
 
     private boolean isWholeByFooter(ListedFile file) {
         FileEntry entry = file.entry();
-        Footers.Content content = (offset, length) -> table.storage().read(file.file().location(), offset, length);
+        Footers.Content content =
+                (offset, length) -> table.storage().read(file.file().location(), offset, length);
         return Footers.hasTableColumns(entry)
                 && Footers.schema(content, entry.getSizeBytes(), () -> {})
                         .flatMap(footer -> table.columns()
