@@ -1,5 +1,8 @@
 package io.tallyhouse.gateway.auth;
 
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jose.proc.BadJWSException;
+import com.nimbusds.jose.jwk.JWKSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -53,9 +56,6 @@ public final class Providers {
     private static final int TIMEOUT_MS = 5_000;
     private static final int MAX_REPLY_BYTES = 256 << 10;
 
-    /** A token with an unknown key has the keys fetched again, at most twice in this time. */
-    private static final long REFETCH_GAP_MS = 5_000;
-
     private static final Pattern JWT = Pattern.compile("[\\w-]+\\.[\\w-]+\\.[\\w-]*");
     private static final Pattern PERSON = Pattern.compile("\\P{Cc}{1,190}");
 
@@ -67,17 +67,12 @@ public final class Providers {
     private final InstantSource clock;
     private final ResourceRetriever web = new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_REPLY_BYTES);
 
-    /** A failure is kept for a moment too, so that sign-ins do not queue behind a provider that is down. */
-    private final Map<String, Supplier<Optional<JWSKeySelector<SecurityContext>>>> discoveries;
-
-    private final Map<String, JWSKeySelector<SecurityContext>> keys = new ConcurrentHashMap<>();
+    private final Map<String, ProviderKeys> keys;
 
     public Providers(Set<String> listed, InstantSource clock) {
         this.listed = listed;
         this.clock = clock;
-        this.discoveries = Maps.toMap(
-                listed,
-                issuer -> Suppliers.memoizeWithExpiration(() -> discover(issuer), Duration.ofMillis(REFETCH_GAP_MS)));
+        this.keys = Maps.toMap(listed, issuer -> new ProviderKeys(() -> fetchKeys(issuer), System::nanoTime));
     }
 
     /** No secret of ours has a dot. */
@@ -109,13 +104,14 @@ public final class Providers {
         DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
         processor.setJWSTypeVerifier(
                 new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-        processor.setJWSKeySelector(keysOf(trust.getIssuer()));
+        ProviderKeys source = requireNonNull(keys.get(trust.getIssuer()));
+        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(ALGORITHMS, source));
         processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
                 trust.getAudience(),
                 new JWTClaimsSet.Builder().issuer(trust.getIssuer()).build(),
                 Set.of("sub", "exp")));
         try {
-            JWTClaimsSet claims = processor.process(token, null);
+            JWTClaimsSet claims = process(processor, source, token);
             // Anyone may be able to give their account an address that they do not own.
             boolean hasEmail =
                     Boolean.TRUE.equals(claims.getClaim("email_verified")) && claims.getStringClaim("email") != null;
@@ -133,15 +129,22 @@ public final class Providers {
         }
     }
 
-    private JWSKeySelector<SecurityContext> keysOf(String issuer) {
-        if (!keys.containsKey(issuer)) {
-            keys.putIfAbsent(
-                    issuer, requireNonNull(discoveries.get(issuer)).get().orElseThrow(() -> unavailable(issuer)));
+    /** A token that names no key shows that its key is new only by its signature. */
+    private static JWTClaimsSet process(DefaultJWTProcessor<SecurityContext> processor, ProviderKeys keys, String token)
+            throws ParseException, BadJOSEException, JOSEException {
+        try {
+            return processor.process(token, null);
+        } catch (BadJWSException badSignature) {
+            if (SignedJWT.parse(token).getHeader().getKeyID() != null) {
+                throw badSignature;
+            }
+            var _ = keys.fresh();
+            return processor.process(token, null);
         }
-        return requireNonNull(keys.get(issuer));
     }
 
-    private Optional<JWSKeySelector<SecurityContext>> discover(String issuer) {
+    /** The configuration is read each time, since the keys may have moved. */
+    private Optional<JWKSet> fetchKeys(String issuer) {
         try {
             URI document = new URI(issuer.replaceFirst("/$", "") + "/.well-known/openid-configuration");
             Map<String, Object> found =
@@ -150,14 +153,9 @@ public final class Providers {
             if (!issuer.equals(found.get("issuer")) || keySet == null || !isProtected(keySet)) {
                 throw new IOException("it names another issuer, or no protected jwks_uri");
             }
-            return Optional.of(new JWSVerificationKeySelector<>(
-                    ALGORITHMS,
-                    JWKSourceBuilder.<SecurityContext>create(keySet.toURL(), web)
-                            .refreshAheadCache(false)
-                            .rateLimited(REFETCH_GAP_MS)
-                            .build()));
-        } catch (IOException | ParseException | URISyntaxException unusable) {
-            LOG.warn("Cannot use the configuration of the issuer {}: {}", issuer, unusable.getMessage());
+            return Optional.of(JWKSet.parse(web.retrieveResource(keySet.toURL()).getContent()));
+        } catch (IOException | ParseException | URISyntaxException | IllegalArgumentException unusable) {
+            LOG.warn("Cannot fetch the keys of the issuer {}: {}", issuer, unusable.getMessage());
             return Optional.empty();
         }
     }
