@@ -65,7 +65,7 @@ public final class Jobs implements Closeable {
                 job.run();
                 workedAtNanos = System.nanoTime();
                 reported = false;
-            } catch (IOException | RuntimeException problem) {
+            } catch (IOException | RuntimeException | Error problem) {
                 boolean expected = problem instanceof RequestException;
                 if (isWanted(name)
                         && !reported

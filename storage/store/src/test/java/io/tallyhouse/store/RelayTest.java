@@ -1,5 +1,9 @@
 package io.tallyhouse.store;
 
+import static org.awaitility.Awaitility.await;
+import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static io.tallyhouse.store.StoreCluster.CLIENT;
 import static io.tallyhouse.store.StoreCluster.assertFails;
 import static io.tallyhouse.store.StoreCluster.bytes;
@@ -69,6 +73,33 @@ class RelayTest extends ThreeNodeTest {
                     .hasSize(2);
             assertThat(sent).hasSize(caller.equals(CLIENT) ? 3 : 2);
         });
+    }
+
+    @Test
+    void inAStoreThatIsSlowAllOverOnlySomeLatePutsRunRoundsToo() {
+        cluster.settings.put(StoreSettings.REQUEST_TIMEOUT.key(), "600000");
+        cluster.keepNobodyOut();
+        cluster.restart(CLIENT);
+        cluster.put(CLIENT, "first", bytes(1, SMALL));
+        CompletableFuture<Void> quickAgain = new CompletableFuture<>();
+        Set<String> inRounds = ConcurrentHashMap.newKeySet();
+        cluster.intercept((from, _, request) -> {
+            if (!from.equals(CLIENT) || !(request.hasOffer() || request.hasPrepare())) {
+                return AT_ONCE;
+            }
+            inRounds.addAll(request.getPrepare().getKeysList());
+            return quickAgain;
+        });
+
+        List<CompletableFuture<StoredObject>> puts = IntStream.range(0, 200)
+                .mapToObj(key -> CompletableFuture.supplyAsync(
+                        () -> cluster.put(CLIENT, "k" + key, bytes(key, 10)), Thread::startVirtualThread))
+                .toList();
+
+        eventually(() -> assertThat(inRounds).hasSizeGreaterThan(32));
+        await().during(Duration.ofSeconds(1)).atMost(Duration.ofMinutes(1)).until(() -> inRounds.size() <= 64);
+        quickAgain.complete(null);
+        assertThat(puts).allMatch(put -> put.join().size() == 10);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.tallyhouse.store.agreement;
 
+import io.tallyhouse.runtime.scheduler.Payer;
+import io.tallyhouse.model.TableId;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tallyhouse.model.Failure;
@@ -18,6 +20,7 @@ public final class Put {
     private static final long LAST_WORD_SECONDS = 1;
 
     private final Coordinator coordinator;
+    private final Overtakers overtakers;
     private final StagedBytes staged;
     private final KeyChange change;
     private final @Nullable Offer offer;
@@ -25,6 +28,7 @@ public final class Put {
     /** Makes the offer. */
     public Put(Coordinator coordinator, WriteOffers offers, String key, StagedBytes staged) {
         this.coordinator = coordinator;
+        this.overtakers = offers.overtakers();
         this.staged = staged;
         this.change = KeyChange.create(key, staged);
         this.offer = offers.make(change).orElse(null);
@@ -33,23 +37,37 @@ public final class Put {
     public Write await() {
         return offer != null && offer.inTime().join() == Outcome.DECIDED
                 ? offer.proposal().getWrite()
-                : runRounds();
+                : finish();
     }
 
     /** Takes a thread only if there must be rounds. */
     public CompletableFuture<Write> whenDone() {
         Offer made = offer;
         return made == null
-                ? runRoundsAside()
+                ? finishAside()
                 : made.inTime()
                         .thenCompose(outcome -> outcome == Outcome.DECIDED
                                 ? CompletableFuture.completedFuture(
                                         made.proposal().getWrite())
-                                : runRoundsAside());
+                                : finishAside());
     }
 
-    private CompletableFuture<Write> runRoundsAside() {
-        return CompletableFuture.supplyAsync(this::runRounds, Thread::startVirtualThread);
+    private CompletableFuture<Write> finishAside() {
+        return CompletableFuture.supplyAsync(this::finish, Thread::startVirtualThread);
+    }
+
+    private Write finish() {
+        Offer made = offer;
+        if (made == null) {
+            return runRounds();
+        }
+        int tenant = TableId.owningKey(change.key()).map(TableId::tenant).orElse(Payer.NODE);
+        return overtakers.whenAllowed(
+                tenant,
+                made.outcome(),
+                () -> made.outcome().getNow(Outcome.OPEN) == Outcome.DECIDED
+                        ? made.proposal().getWrite()
+                        : runRounds());
     }
 
     private Write runRounds() {

@@ -45,10 +45,15 @@ public final class WriteOffers {
             CompletableFuture<Outcome> inTime) {}
 
     private final Coordinator coordinator;
+    private final Overtakers overtakers = new Overtakers();
     private final AtomicLong usualNanos = new AtomicLong();
 
     public WriteOffers(Coordinator coordinator) {
         this.coordinator = coordinator;
+    }
+
+    Overtakers overtakers() {
+        return overtakers;
     }
 
     /** Empty if the write is large, or its group cannot relay. */
