@@ -18,6 +18,9 @@ public interface Groups extends Gate {
 
     int MAX_COMMAND_BYTES = 4 << 20;
 
+    /** How long a query of long work may wait for its turn at the leader. Its sender then gives up, and the leader drops it. */
+    Duration LONG_QUERY_PATIENCE = Duration.ofSeconds(60);
+
     /**
      * Completes with the state machine's reply once a majority has synced the command. After {@code UNAVAILABLE} it
      * will never be applied; after {@code UNKNOWN} it may be, at most once.

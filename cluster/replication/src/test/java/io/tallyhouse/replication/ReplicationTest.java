@@ -1,5 +1,6 @@
 package io.tallyhouse.replication;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -71,6 +72,37 @@ class ReplicationTest {
                 assertThat(groups.query(ReplicaCluster.GROUP, number).join().toStringUtf8())
                         .isEqualTo("command " + i);
             }
+        }
+    }
+
+    /** A short query's sender waits for three seconds. */
+    @Test
+    void theNodeThatForwardsALongQueryWaitsForItsTurnToo() throws IOException {
+        Map<String, String> firstLeaderStays = Map.of(ReplicationSettings.LEADER_TIMEOUT.key(), "3600000");
+        try (ReplicaCluster cluster = ReplicaCluster.ofThree(directory, firstLeaderStays)) {
+            cluster.propose("a", "x");
+            FaultyPlatform leader = cluster.node("a").platform;
+            leader.longQueries = CompletableFuture.delayedExecutor(3_500, TimeUnit.MILLISECONDS, leader.queries());
+
+            assertThat(new Payer(1, true).call(() -> cluster.read("b")).number())
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aLongQueryIsDroppedOnceItsSenderHasGivenUp() throws IOException {
+        try (ReplicaCluster cluster = new ReplicaCluster(directory, 1, Map.of(), "a")) {
+            cluster.awaitHealthy();
+            cluster.propose("a", "x");
+            FaultyPlatform platform = cluster.node("a").platform;
+            platform.longQueries = query -> {
+                platform.skippedNanos.addAndGet(Groups.LONG_QUERY_PATIENCE.toNanos() + 1);
+                platform.queries().execute(query);
+            };
+
+            assertThat(failureOf(new Payer(1, true)
+                            .call(() -> cluster.node("a").groups().query(ReplicaCluster.GROUP, ByteString.EMPTY))))
+                    .isEqualTo(Failure.UNAVAILABLE);
         }
     }
 

@@ -28,6 +28,11 @@ public interface Platform extends AutoCloseable {
         return queries();
     }
 
+    /** For a crowd of requests that have waited for a leader. */
+    default Executor retries() {
+        return loop(0);
+    }
+
     long nanoTime();
 
     long wallTimeMs();

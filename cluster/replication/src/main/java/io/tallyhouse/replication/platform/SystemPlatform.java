@@ -45,6 +45,7 @@ public final class SystemPlatform implements Platform {
     private final ThreadLoop loop;
     private final ExecutorService logWriter = pool("log-writer", 1, Scheduling.PROMPT);
     private final ExecutorService disk = pool("replica-disk", DISK_THREADS, Scheduling.PATIENT);
+    private final ExecutorService retries = pool("leader-retries", 1, Scheduling.PATIENT);
     private final ExecutorService appliers;
     private final ExecutorService backgroundAppliers;
     private final ExecutorService yieldingAppliers;
@@ -115,6 +116,11 @@ public final class SystemPlatform implements Platform {
     }
 
     @Override
+    public Executor retries() {
+        return retries;
+    }
+
+    @Override
     public long nanoTime() {
         return System.nanoTime();
     }
@@ -143,6 +149,7 @@ public final class SystemPlatform implements Platform {
     public void close() {
         loop.close();
         ownLoopThread.shutdownNow();
+        retries.close();
         appliers.close();
         backgroundAppliers.close();
         yieldingAppliers.close();

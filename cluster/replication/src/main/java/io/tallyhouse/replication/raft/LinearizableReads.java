@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.raft;
 
+import io.tallyhouse.replication.Groups;
 import com.google.protobuf.ByteString;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
@@ -156,9 +157,7 @@ final class LinearizableReads {
                 Math.max(confirmedAt.wallTimeMs(), reached.getWallTimeMs()));
         AtomicInteger running = new AtomicInteger(requests.size());
         Consumer<RequestQueue.Request> answer = request -> {
-            // A long query has waited for its tenant's turn, which says nothing about the group.
-            boolean isOverdue = !request.payer().isLong() && queue.isOverdue(request);
-            Reply reply = isOverdue ? queue.overloaded() : run(request.payload(), position, moment);
+            Reply reply = isTooLate(request) ? queue.overloaded() : run(request.payload(), position, moment);
             if (running.decrementAndGet() == 0) {
                 snapshot.close();
             }
@@ -169,6 +168,13 @@ final class LinearizableReads {
             readers.executeFor(request.payer(), () -> answer.accept(request));
         }
         requests.subList(0, keptHere).forEach(answer);
+    }
+
+    /** A long query has waited for its tenant's turn, which says nothing about the group. It goes only once its sender has. */
+    private boolean isTooLate(RequestQueue.Request request) {
+        return request.payer().isLong()
+                ? context.platform().nanoTime() - request.arrivalNanos() > Groups.LONG_QUERY_PATIENCE.toNanos()
+                : queue.isOverdue(request);
     }
 
     private Reply run(ByteString query, LogPosition position, RowStore.Moment moment) {

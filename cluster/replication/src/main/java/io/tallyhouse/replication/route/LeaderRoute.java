@@ -14,24 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Where one group's leader may be, and the requests that wait for one to be found. Thread-safe. */
 final class LeaderRoute {
-    private static final Duration PAUSE = Duration.ofMillis(10);
-    private static final long MAX_PARKED_BYTES = 16 << 20;
-    private static final int OVERHEAD_BYTES = 1024;
 
     private final long identity;
-    private final Loop loop;
+    private final ParkedRequests parked;
     private final Forwards forwards;
     private volatile @Nullable String leader;
     private volatile List<String> nodes;
     private volatile LogPoint basis = LogPoint.getDefaultInstance();
     private int nextGuess;
-    private List<Runnable> parked = new ArrayList<>();
-    private long parkedBytes;
 
     LeaderRoute(Probe probe, List<String> nodes, Transport transport, Platform platform) {
         this.identity = probe.getGroupIdentity();
         this.nodes = nodes;
-        this.loop = platform.loop(probe.getGroup());
+        this.parked = new ParkedRequests(platform.loop(probe.getGroup()), platform.retries());
         this.forwards = new Forwards(probe, transport, platform, () -> this.nodes, this::answeredBy);
     }
 
@@ -65,6 +60,7 @@ final class LeaderRoute {
     }
 
     void answeredBy(String node) {
+        parked.leaderAnswered();
         if (!node.equals(leader)) {
             leader = node;
         }
@@ -84,27 +80,8 @@ final class LeaderRoute {
         }
     }
 
-    /** Runs {@code retry} shortly, unless too much already waits. */
-    synchronized boolean park(int sizeBytes, Runnable retry) {
-        if (parkedBytes > MAX_PARKED_BYTES) {
-            return false;
-        }
-        if (parked.isEmpty()) {
-            loop.schedule(this::wakeAll, PAUSE);
-        }
-        parked.add(retry);
-        parkedBytes += sizeBytes + OVERHEAD_BYTES;
-        return true;
-    }
-
-    void wakeAll() {
-        List<Runnable> woken;
-        synchronized (this) {
-            woken = parked;
-            parked = new ArrayList<>();
-            parkedBytes = 0;
-        }
-        woken.forEach(Runnable::run);
+    ParkedRequests parked() {
+        return parked;
     }
 
     private synchronized String nextNode() {

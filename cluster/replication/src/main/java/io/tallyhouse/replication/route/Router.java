@@ -84,7 +84,7 @@ public final class Router implements Groups {
     /** Refuses new requests, and those that are still looking for a leader. */
     public void close() {
         closed = true;
-        routes.values().forEach(LeaderRoute::wakeAll);
+        routes.values().forEach(route -> route.parked().wakeAll());
     }
 
     @Override
@@ -177,7 +177,7 @@ public final class Router implements Groups {
                                         node,
                                         reads ? Service.QUERY : Service.PROPOSAL,
                                         request.toByteString(),
-                                        CALL_TIMEOUT)
+                                        isLongQuery(request) ? LONG_QUERY_PATIENCE : CALL_TIMEOUT)
                                 .thenApply(bytes -> Messages.parse(Reply.parser(), bytes)));
     }
 
@@ -185,10 +185,15 @@ public final class Router implements Groups {
         return request.hasQuery() || request.hasStanding() || request.hasOutcome();
     }
 
+    private static boolean isLongQuery(LeaderRequest request) {
+        return request.hasQuery() && request.getIsLong();
+    }
+
     /** One request's attempts. */
     private final class Search {
         private final CompletableFuture<ByteString> result = new CompletableFuture<>();
         private final long startNanos = platform.nanoTime();
+        private volatile long searchNanos = startNanos;
         private final LeaderRequest request;
         private final LeaderRoute route;
         /** Asks after a copy of the command that got no answer. No other is sent until that one has lapsed. */
@@ -201,7 +206,7 @@ public final class Router implements Groups {
 
         /** A redirect is followed at once, but only one in a row: two nodes may each name the other. */
         void attempt(@Nullable String redirect) {
-            if (closed || platform.nanoTime() - startNanos > SEARCH.toNanos()) {
+            if (closed || platform.nanoTime() - searchNanos > SEARCH.toNanos()) {
                 giveUp("no leader of group " + request.getGroup() + " can be reached");
                 return;
             }
@@ -209,7 +214,11 @@ public final class Router implements Groups {
                     ? redirect
                     : raft(request.getGroup()).flatMap(RaftGroup::leader).orElseGet(route::guess);
             LeaderRequest sent = requestFor(node);
+            long askedNanos = isLongQuery(request) ? platform.nanoTime() : 0;
             var _ = ask(node, sent, route).whenComplete((reply, problem) -> {
+                if (isLongQuery(request) && (problem != null || reply.hasRedirect())) {
+                    searchAnewIfItWaitedItsTurn(askedNanos);
+                }
                 if (problem != null) {
                     failed(node, sent, problem);
                 } else if (!reply.hasRedirect()) {
@@ -221,6 +230,14 @@ public final class Router implements Groups {
                     retry(node);
                 }
             });
+        }
+
+        /** The time in a leader's queue was no part of the search, so the query may still find that one's successor. */
+        private void searchAnewIfItWaitedItsTurn(long askedNanos) {
+            long nowNanos = platform.nanoTime();
+            if (nowNanos - askedNanos > SEARCH.toNanos() && nowNanos - startNanos < LONG_QUERY_PATIENCE.toNanos()) {
+                searchNanos = nowNanos;
+            }
         }
 
         private LeaderRequest requestFor(String node) {
@@ -290,10 +307,10 @@ public final class Router implements Groups {
 
         private void retry(String triedNode) {
             route.missedBy(triedNode);
-            if (!route.park(request.getSerializedSize(), () -> attempt(null))) {
+            if (!route.parked().park(request.getSerializedSize(), () -> attempt(null))) {
                 giveUp("too many requests are waiting for a leader of group " + request.getGroup());
             } else if (closed) {
-                route.wakeAll();
+                route.parked().wakeAll();
             }
         }
 
