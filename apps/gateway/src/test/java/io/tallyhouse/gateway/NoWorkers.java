@@ -1,5 +1,8 @@
 package io.tallyhouse.gateway;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.catalog.client.queries.QueryLedgers;
 import io.tallyhouse.catalog.client.queries.QueryService;
@@ -17,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Queries are queued for real, and nobody runs them. */
-record NoWorkers(QueryLedgers ledgers) implements QueryService {
+record NoWorkers(QueryLedgers ledgers, AtomicInteger mostAwaitedBytes) implements QueryService {
     @Override
     public Lifetimes lifetimes() {
         return Lifetimes.newBuilder()
@@ -63,7 +66,13 @@ record NoWorkers(QueryLedgers ledgers) implements QueryService {
     }
 
     @Override
+    public QueryRecord find(TenantAccount tenant, QueryId id) {
+        return ledgers.of(tenant).find(id);
+    }
+
+    @Override
     public QueryRecord await(QueryRecord known, long pages, Duration patience) {
+        mostAwaitedBytes.accumulateAndGet(known.getSerializedSize(), Math::max);
         return known;
     }
 

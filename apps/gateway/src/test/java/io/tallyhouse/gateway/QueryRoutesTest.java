@@ -38,6 +38,24 @@ class QueryRoutesTest {
     }
 
     @Test
+    void aRequestThatWaitsForAQueryKeepsNoLongStatementYetShowsIt() {
+        String sql = "SELECT 1 -- " + "x".repeat(100_000);
+        String id = acme.caller
+                .post(queries, "{'sql':'%s'}".formatted(sql))
+                .ok()
+                .get("query-id")
+                .asText();
+
+        // A request whose time is up before it has begun to wait shows nothing.
+        while (gateway.mostAwaitedBytes.get() == 0) {
+            JsonNode shown = acme.caller.get(queries + "/" + id + "?wait-ms=50").ok();
+            assertThat(shown.get("sql").asText()).isEqualTo(sql);
+        }
+
+        assertThat(gateway.mostAwaitedBytes.get()).isLessThan(1_000);
+    }
+
+    @Test
     void badStatementsAreRefusedBeforeTheyAreQueued() {
         acme.caller.post(queries, "{}").refused(400, "sql is missing");
         acme.caller.post(queries, "{'sql':' '}").refused(400, "sql is empty");

@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway.routes;
 
+import io.tallyhouse.runtime.Patience;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -65,6 +66,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private static final int MAX_TRANSACTION_CHARS = 128 << 10;
     private static final int MAX_NAMESPACE_CHARS = 1024;
     private static final long MAX_WAIT_MS = 30_000;
+    private static final int KEPT_JOB_BYTES = 4 << 10;
+    private static final Job LET_GO = Job.getDefaultInstance();
     private static final long ROWS_WAIT_MS = 1000;
     private static final Duration STOP_CHECK = Duration.ofMillis(200);
     private static final List<String> WAIT_OPTIONS = List.of("wait-ms", "wait-pages");
@@ -76,7 +79,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     public void addTo(Routes routes) {
         routes.tenant(TenantRole.READ, POST, QUERIES, this::submit).taking(WAIT_OPTIONS);
         routes.tenant(GET, QUERIES, this::listAsTenant).taking(LIST_OPTIONS);
-        routes.tenant(GET, QUERIES + ONE, request -> awaited(request, find(request)))
+        routes.tenant(GET, QUERIES + ONE, this::watch)
                 .taking(WAIT_OPTIONS);
         routes.tenant(TenantRole.READ, DELETE, QUERIES + ONE, this::cancelAsTenant);
         routes.tenant(GET, QUERIES + ONE + "/rows", this::rows)
@@ -233,6 +236,22 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         }
     }
 
+    /** Nothing is charged for what a waiting GET keeps, so it lets a long statement go, and reads it again. */
+    private Response watch(Request request) {
+        long waitMs = waitMs(request);
+        if (waitMs == 0) {
+            return awaited(request, find(request));
+        }
+        QueryRecord latest = await(request, lightened(find(request)), awaitedPages(request), waitMs);
+        return Response.json(shown(request, latest.hasJob() && latest.getJob().equals(LET_GO) ? find(request) : latest));
+    }
+
+    private static QueryRecord lightened(QueryRecord record) {
+        return record.getJob().getSerializedSize() > KEPT_JOB_BYTES && QueryStates.isOpen(record.getQuery())
+                ? record.toBuilder().setJob(LET_GO).build()
+                : record;
+    }
+
     private Response awaited(Request request, QueryRecord known) {
         return Response.json(shown(request, await(request, known, awaitedPages(request), waitMs(request))));
     }
@@ -242,7 +261,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         QueryRecord latest = known;
         while (QueryStates.isAwaited(latest.getQuery(), pages)
                 && System.nanoTime() - endNanos < 0
-                && !request.isNodeStopping()) {
+                && !request.isNodeStopping()
+                && Patience.current().mayWait().getAsBoolean()) {
             latest = queries.await(
                     latest, pages, Comparators.min(STOP_CHECK, Duration.ofNanos(endNanos - System.nanoTime())));
         }
@@ -317,7 +337,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private Response rows(Request request) {
-        QueryRecord record = readable(request, find(request));
+        QueryRecord record = lightened(readable(request, find(request)));
         String scope =
                 Paging.scope(request, "queries/" + record.getQuery().getId().getUuid());
         Place from = paging.position(request, scope)
@@ -390,9 +410,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private QueryRecord find(Request request) {
-        QueryRecord record = queries.ledgers()
-                .of(request.tenant())
-                .find(idInPath(request, request.tenant().id()));
+        QueryRecord record = queries.find(request.tenant(), idInPath(request, request.tenant().id()));
         if (!isVisible(request.client(), record)) {
             throw LedgerRules.noSuchQuery();
         }

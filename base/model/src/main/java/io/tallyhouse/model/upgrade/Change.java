@@ -57,6 +57,7 @@ public enum Change {
     BUCKET_MARK_IN_REPORTS(Level.SEVEN, "telling partners which mark in the bucket a title rests on"),
     PROVED_STATISTICS(Level.SEVEN, "marking the files whose statistics their commit has proved"),
     FENCE_BY_SURE_TIME(Level.SEVEN, "a sweep that names the time which its worker is sure of"),
+    LIGHT_POLLS(Level.SEVEN, "asking after an open query without its statement"),
     ;
 
     private final Level level;

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.client.queries;
 
+import io.tallyhouse.model.upgrade.Change;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.protocol.LedgerRules;
@@ -40,6 +41,12 @@ public record QueryLedger(Groups groups, int shard) {
 
     public QueryRecord find(QueryId id) {
         return ask(QueryQuestion.newBuilder().setFind(id)).getSubject();
+    }
+
+    /** As {@link #find}, but an open query may come without its job. */
+    public QueryRecord poll(QueryId id) {
+        return ask(QueryQuestion.newBuilder().setFind(id).setWithoutOpenJob(groups.has(Change.LIGHT_POLLS)))
+                .getSubject();
     }
 
     /** By tenant, newest first, with long statements cut. A page is short only at the end. */

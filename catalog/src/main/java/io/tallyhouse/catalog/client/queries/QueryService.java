@@ -1,5 +1,7 @@
 package io.tallyhouse.catalog.client.queries;
 
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.protocol.Client;
@@ -57,7 +59,13 @@ public interface QueryService {
      */
     Optional<byte[]> readDirectly(Client client, Job job, Relations relations);
 
-    /** The query once it has ended or has stored so many pages, or else as it was last seen within this time. It never fails. */
+    /** As {@link QueryLedger#find}. Requests that come together share one read, and its answer. */
+    QueryRecord find(TenantAccount tenant, QueryId id);
+
+    /**
+     * The query once it has ended or has stored so many pages, or else as it was last seen within this time. It never fails.
+     * One that is still open has the job that {@code known} had.
+     */
     QueryRecord await(QueryRecord known, long pages, Duration patience);
 
     /** One page of a finished query's result, as an Arrow IPC stream. */

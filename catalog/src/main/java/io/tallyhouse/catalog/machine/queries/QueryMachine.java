@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.machine.queries;
 
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.machine.rows.ShardLevel;
 import io.tallyhouse.catalog.protocol.CommandRules;
@@ -88,7 +89,13 @@ public final class QueryMachine implements StateMachine {
             return reply.setMustMigrate(true);
         }
         return switch (question.getQuestionCase()) {
-            case FIND -> reply.setSubject(rows.forUser(rows.require(question.getFind())));
+            case FIND -> {
+                Query query = rows.require(question.getFind());
+                yield reply.setSubject(
+                        question.getWithoutOpenJob() && QueryStates.isOpen(query)
+                                ? QueryRecord.newBuilder().setQuery(query)
+                                : rows.forUser(query));
+            }
             case LIST -> reply.addAllRecords(rows.list(question.getList()));
             case BACKLOG -> reply.setBacklog(rows.backlog(question.getCountQueued()));
             case PACKED_FOR -> reply.setMoving(QueryMigration.packedFor(question.getPackedFor(), rows.rows()));

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.service;
 
+import io.tallyhouse.catalog.protocol.queries.QueryId;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -191,6 +192,11 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     @Override
     public Optional<byte[]> readDirectly(Client client, Job job, Relations relations) {
         return direct.flatMap(here -> here.read(client, job, relations));
+    }
+
+    @Override
+    public QueryRecord find(TenantAccount tenant, QueryId id) {
+        return waiters.find(ledgers.of(tenant), id);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.service;
 
+import io.tallyhouse.catalog.client.queries.QueryLedger;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -28,11 +29,12 @@ final class QueryWaiters {
 
     private final QueryLedgers ledgers;
     private final InstantSource clock;
-    private final LoadingCache<QueryId, CompletableFuture<QueryRecord>> ends =
-            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new CompletableFuture<>()));
+    private final LoadingCache<QueryId, QueryWatch> watches =
+            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(QueryWatch::new));
 
-    private final LoadingCache<QueryId, CompletableFuture<QueryRecord>> nextPages =
-            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new CompletableFuture<>()));
+    /** Apart from the watches, since their answers have the statement. */
+    private final LoadingCache<QueryId, QueryWatch.Reads> finds =
+            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(QueryWatch.Reads::new));
 
     QueryWaiters(QueryLedgers ledgers, InstantSource clock) {
         this.ledgers = ledgers;
@@ -40,12 +42,15 @@ final class QueryWaiters {
     }
 
     void changed(QueryRecord record) {
-        CompletableFuture<QueryRecord> awaited = (QueryStates.isOpen(record.getQuery()) ? nextPages : ends)
-                .asMap()
-                .remove(record.getQuery().getId());
-        if (awaited != null) {
-            awaited.complete(record);
+        QueryWatch watch = watches.getIfPresent(record.getQuery().getId());
+        if (watch != null) {
+            watch.tell(withoutJobIfOpen(record));
         }
+    }
+
+    QueryRecord find(QueryLedger ledger, QueryId id) {
+        QueryWatch.Reads reads = finds.getUnchecked(id);
+        return reads.after(reads.begun(), () -> ledger.find(id));
     }
 
     /**
@@ -55,27 +60,42 @@ final class QueryWaiters {
      */
     QueryRecord await(QueryRecord known, long pages, Duration patience, BooleanSupplier isLocal) {
         Query query = known.getQuery();
-        CompletableFuture<QueryRecord> end = ends.getUnchecked(query.getId());
+        QueryLedger ledger = ledgers.of(query.getSubmitter().getHomeShard());
+        QueryWatch watch = watches.getUnchecked(query.getId());
         Stopwatch waited = Stopwatch.createStarted();
         QueryRecord latest = known;
+        long tellings = watch.tellings();
         while (QueryStates.isAwaited(latest.getQuery(), pages)
                 && waited.elapsed().compareTo(patience) < 0) {
+            long polls = watch.polls.begun();
             long pauseMs = isLocal.getAsBoolean()
                     ? LONGEST_POLL_MS
                     : Math.clamp((clock.millis() - query.getSubmittedAtMs()) / 10, SHORTEST_POLL_MS, LONGEST_POLL_MS);
+            Duration pause = Comparators.min(Duration.ofMillis(pauseMs), patience.minus(waited.elapsed()));
             try {
-                Duration pause = Comparators.min(Duration.ofMillis(pauseMs), patience.minus(waited.elapsed()));
-                CompletableFuture<QueryRecord> news =
-                        end.applyToEither(nextPages.getUnchecked(query.getId()), Function.identity());
-                latest = Objects.requireNonNull(Uninterruptibles.getUninterruptibly(news, pause));
-            } catch (TimeoutException | ExecutionException noWord) {
-                try {
-                    latest = ledgers.of(query.getSubmitter().getHomeShard()).find(query.getId());
-                } catch (RequestException unreachable) {
-                    break; // A refusal would tell a submitter that its query does not exist.
+                QueryWatch.News news = watch.newsAfter(tellings, pause.toNanos());
+                if (news == null) {
+                    latest = watch.polls.after(polls, () -> withoutJobIfOpen(ledger.poll(query.getId())));
+                } else {
+                    tellings = news.number();
+                    latest = news.record();
                 }
+            } catch (RequestException unreachable) {
+                break; // A refusal would tell a submitter that its query does not exist.
+            } catch (InterruptedException stopping) {
+                Thread.currentThread().interrupt();
+                break;
             }
         }
-        return latest;
+        return QueryStates.isOpen(latest.getQuery())
+                ? known.toBuilder().setQuery(latest.getQuery()).build()
+                : latest;
+    }
+
+    /** A watch can last for as long as its query, and no budget counts it. */
+    private static QueryRecord withoutJobIfOpen(QueryRecord record) {
+        return QueryStates.isOpen(record.getQuery())
+                ? record.toBuilder().clearJob().build()
+                : record;
     }
 }
