@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -25,16 +26,25 @@ class AdmissionTest {
     private static final String LIMITS = "/admin/v1/tenants/acme/limits";
     private static final int HUGE_REPLY_BYTES = 30 << 20;
 
+    private final CompletableFuture<Void> begun = new CompletableFuture<>();
+    private final CompletableFuture<Void> released = new CompletableFuture<>();
     private final TestGateway gateway = new TestGateway(
             Map.of("http.max-connections", "16", "http.max-body-bytes", "1000000", "http.buffer-bytes", "100000000"),
-            (_, _) -> List.of(routes ->
-                    routes.tenant(GET, "/huge", _ -> Response.of(200, "text/plain", new byte[HUGE_REPLY_BYTES]))));
+            (_, _) -> List.of(routes -> {
+                routes.tenant(GET, "/huge", _ -> Response.of(200, "text/plain", new byte[HUGE_REPLY_BYTES]));
+                routes.anyone(GET, "/held", _ -> {
+                    begun.complete(null);
+                    released.join();
+                    return Response.of(200, "text/plain", new byte[0]);
+                });
+            }));
     private final TestTenant acme = gateway.tenant("acme");
     private final TestTenant other = gateway.tenant("other");
     private final List<Socket> sockets = new ArrayList<>();
 
     @AfterEach
     void stop() throws IOException {
+        released.complete(null);
         for (Socket socket : sockets) {
             socket.close();
         }
@@ -208,6 +218,37 @@ class AdmissionTest {
                 .isEqualTo(1);
         first.close();
         await().until(() -> status(open(request("GET", "/v1/config", acme, ""))) == 200);
+    }
+
+    @Test
+    void atTheTenantsLimitAConnectionThatHasLongBeenIdleMakesWay() throws IOException {
+        set("{'connections':1}");
+        Socket idle = open(request("GET", "/v1/config", acme, ""));
+        assertThat(status(idle)).isEqualTo(200);
+
+        // The node may mark it idle a moment after its reply has come.
+        await().until(() -> {
+            gateway.advance(Duration.ofSeconds(11));
+            return status(open(request("GET", "/v1/config", acme, ""))) == 200;
+        });
+
+        assertThat(new String(idle.getInputStream().readAllBytes(), UTF_8)).contains("overrides");
+    }
+
+    @Test
+    void newcomersDoNotCutOffAStrangerThatAwaitsItsReply() throws IOException {
+        Socket waiting = open("GET /held HTTP/1.1\r\n\r\n");
+        begun.join();
+        Socket idle = open("GET /health HTTP/1.1\r\n\r\n");
+        assertThat(status(idle)).isEqualTo(200);
+
+        for (int stranger = 0; stranger < 40; stranger++) {
+            open("");
+        }
+        assertThat(new String(idle.getInputStream().readAllBytes(), UTF_8)).contains("ready");
+        released.complete(null);
+
+        assertThat(status(waiting)).isEqualTo(200);
     }
 
     @Test

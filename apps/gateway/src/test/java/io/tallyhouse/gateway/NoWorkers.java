@@ -1,23 +1,23 @@
 package io.tallyhouse.gateway;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.tallyhouse.catalog.protocol.TenantAccount;
-import io.tallyhouse.catalog.protocol.queries.QueryId;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.catalog.client.queries.QueryLedgers;
 import io.tallyhouse.catalog.client.queries.QueryService;
 import io.tallyhouse.catalog.client.queries.QueryService.Place;
 import io.tallyhouse.catalog.client.queries.Relations;
 import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.catalog.protocol.queries.Job;
 import io.tallyhouse.catalog.protocol.queries.Lifetimes;
 import io.tallyhouse.catalog.protocol.queries.Query;
 import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
 import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Queries are queued for real, and nobody runs them. */
 record NoWorkers(QueryLedgers ledgers, AtomicInteger mostAwaitedBytes) implements QueryService {

@@ -32,6 +32,7 @@ import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.runtime.scheduler.Scheduler;
+import io.tallyhouse.transport.ClientSockets;
 import io.tallyhouse.transport.Tls;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -44,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -67,13 +69,16 @@ public final class TestGateway implements AutoCloseable {
     private volatile Network commands = network;
     private final MemoryGroups groups = new MemoryGroups();
     private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
+    /** The largest record that a request has kept while it waited for a query. */
+    final AtomicInteger mostAwaitedBytes = new AtomicInteger();
+
     private final AtomicLong advancedMs = new AtomicLong();
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private final TableShards tables;
     private final Backend backend;
-    private final HttpServer server = new HttpServer(Tls.NONE);
+    private final HttpServer server;
     private final Gateway gateway;
     private final HttpPort port;
     private final AdmissionTimers pulse;
@@ -84,6 +89,14 @@ public final class TestGateway implements AutoCloseable {
     }
 
     public TestGateway(Map<String, String> given, BiFunction<Backend, MemoryObjectStore, List<RouteSet>> more) {
+        this(given, ClientSockets.ofThisProcess(), more);
+    }
+
+    public TestGateway(
+            Map<String, String> given,
+            ClientSockets sockets,
+            BiFunction<Backend, MemoryObjectStore, List<RouteSet>> more) {
+        server = new HttpServer(Tls.NONE, sockets);
         Settings settings = new Settings(given);
         IntStream.rangeClosed(1, SHARDS)
                 .forEach(shard -> groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine())));
@@ -114,7 +127,7 @@ public final class TestGateway implements AutoCloseable {
                 Stream.concat(
                                 Stream.of(new QueryRoutes(
                                         backend,
-                                        new NoWorkers(new QueryLedgers(groups, () -> SHARDS)),
+                                        new NoWorkers(new QueryLedgers(groups, () -> SHARDS), mostAwaitedBytes),
                                         new Paging(SECRET))),
                                 more.apply(backend, store).stream())
                         .toList(),

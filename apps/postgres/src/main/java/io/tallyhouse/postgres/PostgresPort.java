@@ -21,6 +21,7 @@ import io.tallyhouse.query.service.DirectRoute;
 import io.tallyhouse.query.service.FairConnections;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.transport.ClientSockets;
 import io.tallyhouse.transport.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -44,7 +45,13 @@ public final class PostgresPort implements AutoCloseable {
     private final Channel listener;
 
     public PostgresPort(
-            InetSocketAddress address, Tallyhouse house, DirectRoute direct, Gate gate, Tls tls, Settings settings)
+            InetSocketAddress address,
+            Tallyhouse house,
+            DirectRoute direct,
+            Gate gate,
+            Tls tls,
+            ClientSockets sockets,
+            Settings settings)
             throws IOException {
         PortContext context = new PortContext(
                 house,
@@ -57,6 +64,7 @@ public final class PostgresPort implements AutoCloseable {
         ChannelFuture bound = new ServerBootstrap()
                 .group(network)
                 .channel(NioServerSocketChannel.class)
+                .handler(sockets.doorOf(context.connections()))
                 .childOption(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {

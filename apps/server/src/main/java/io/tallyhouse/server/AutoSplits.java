@@ -10,13 +10,13 @@ import io.tallyhouse.membership.placement.SplitChoice.Weight;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.ShardSplits;
+import io.tallyhouse.runtime.Repeats;
 import io.tallyhouse.runtime.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -44,12 +44,10 @@ final class AutoSplits implements AutoCloseable {
         this.mostEntries = settings.get(ClusterSettings.SPLIT_ENTRIES);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A look logs its own failures.
     static AutoSplits start(MappedSplits map, TableShards shards, Settings settings) {
         AutoSplits splits = new AutoSplits(map, shards, settings);
-        long periodMs = settings.get(ClusterSettings.SPLIT_PERIOD).toMillis();
         if (settings.get(ClusterSettings.AUTO_SPLIT)) {
-            splits.timer.scheduleWithFixedDelay(splits::look, periodMs, periodMs, TimeUnit.MILLISECONDS);
+            Repeats.every(settings.get(ClusterSettings.SPLIT_PERIOD), splits.timer, "split shards", splits::look);
         }
         return splits;
     }

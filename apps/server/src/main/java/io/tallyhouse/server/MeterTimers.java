@@ -3,11 +3,11 @@ package io.tallyhouse.server;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.client.metering.ShardReports;
 import io.tallyhouse.catalog.client.metering.SqlMeter;
+import io.tallyhouse.runtime.Repeats;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 
 /** Sends this node's reports of what tenants have used. */
 final class MeterTimers implements AutoCloseable {
@@ -17,13 +17,12 @@ final class MeterTimers implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             2, Thread.ofVirtual().name("metering").factory());
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A report logs its own failures.
     MeterTimers(ShardReports shards, SqlMeter sql, Duration period) {
         this.sql = sql;
         // Nodes that start together would otherwise report together.
-        long firstMs = ThreadLocalRandom.current().nextLong(period.toMillis());
-        timer.scheduleWithFixedDelay(shards::report, firstMs, period.toMillis(), TimeUnit.MILLISECONDS);
-        timer.scheduleWithFixedDelay(sql::report, firstMs, period.toMillis(), TimeUnit.MILLISECONDS);
+        Duration first = Duration.ofMillis(ThreadLocalRandom.current().nextLong(period.toMillis()));
+        Repeats.from(first, period, timer, "report the shards' use", shards::report);
+        Repeats.from(first, period, timer, "report the use of SQL", sql::report);
     }
 
     SqlMeter sql() {

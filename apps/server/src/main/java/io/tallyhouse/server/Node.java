@@ -72,6 +72,7 @@ import io.tallyhouse.server.config.NodeConfig;
 import io.tallyhouse.store.StoreService;
 import io.tallyhouse.store.disk.Surroundings;
 import io.tallyhouse.transport.AddressBook;
+import io.tallyhouse.transport.ClientSockets;
 import io.tallyhouse.transport.ClockSync;
 import io.tallyhouse.transport.ClusterClock;
 import io.tallyhouse.transport.NettyTransport;
@@ -101,6 +102,7 @@ public final class Node implements AutoCloseable {
     private final Settings settings;
     private final ClusterClock clock = new ClusterClock(InstantSource.system(), System::nanoTime);
     private final Scheduler scheduler = new Scheduler();
+    private final ClientSockets sockets = ClientSockets.ofThisProcess();
     private final FileDecoders decoders = new FileDecoders();
     private final Closer started = Closer.create();
     private final PrometheusMeterRegistry metrics = ProcessMetrics.newRegistry();
@@ -273,7 +275,7 @@ public final class Node implements AutoCloseable {
                 objects,
                 transport,
                 cluster);
-        NodeQueries sql = own(new NodeQueries(config, security, catalog, clock));
+        NodeQueries sql = own(new NodeQueries(config, security, sockets, catalog, clock));
         own(cluster.attach(new NodeParts(store, shards, queries::runningHere, () -> listens, probes, metrics, config)));
         Backend backend = new Backend(catalog, home, storageAccess(credentials, cluster, transport), clock, admission);
 
@@ -336,7 +338,7 @@ public final class Node implements AutoCloseable {
     }
 
     private void listen(S3Server s3, Gateway gateway, Tls tls, ClusterService cluster) {
-        HttpServer server = own(new HttpServer(tls));
+        HttpServer server = own(new HttpServer(tls, sockets));
         server.askToBeAvoidedWhile(() -> stopping || isSlow(cluster));
         s3.listen(server, config.s3ListenAddress());
         gateway.listen(server, config.httpListenAddress());

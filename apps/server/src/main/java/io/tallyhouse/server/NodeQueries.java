@@ -18,12 +18,14 @@ import io.tallyhouse.postgres.PostgresPort;
 import io.tallyhouse.query.engine.DuckEngine;
 import io.tallyhouse.query.flight.FlightPort;
 import io.tallyhouse.query.flight.SignInTokens;
+import io.tallyhouse.query.service.FairConnections;
 import io.tallyhouse.query.service.LocalQueryService;
 import io.tallyhouse.query.service.QuerySettings;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.DiskProbe;
 import io.tallyhouse.server.config.NodeConfig;
+import io.tallyhouse.transport.ClientSockets;
 import io.tallyhouse.transport.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -44,7 +46,8 @@ final class NodeQueries implements AutoCloseable {
     private Optional<DiskProbe> probe = Optional.empty();
     private volatile Optional<QueryRoutes> routes = Optional.empty();
 
-    NodeQueries(NodeConfig config, Gateway.Security security, Gate gate, InstantSource clock) throws IOException {
+    NodeQueries(NodeConfig config, Gateway.Security security, ClientSockets sockets, Gate gate, InstantSource clock)
+            throws IOException {
         this.gate = gate;
         this.config = config;
         this.security = security;
@@ -57,12 +60,19 @@ final class NodeQueries implements AutoCloseable {
                         new SignInTokens(
                                 security.cluster(), config.settings().get(QuerySettings.FLIGHT_SIGN_IN), clock),
                         security.tls()::http2Context,
-                        config.settings().get(QuerySettings.FLIGHT_CONNECTIONS)))
+                        new FairConnections(config.settings().get(QuerySettings.FLIGHT_CONNECTIONS)),
+                        sockets))
                 : Optional.empty();
         Optional<InetSocketAddress> postgresAddress = config.postgresListenAddress();
         this.postgres = postgresAddress.isPresent()
                 ? Optional.of(new PostgresPort(
-                        postgresAddress.get(), self, this::readDirectly, gate, security.tls(), config.settings()))
+                        postgresAddress.get(),
+                        self,
+                        this::readDirectly,
+                        gate,
+                        security.tls(),
+                        sockets,
+                        config.settings()))
                 : Optional.empty();
     }
 

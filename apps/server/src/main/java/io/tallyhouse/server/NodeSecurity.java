@@ -9,6 +9,7 @@ import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.gateway.auth.OperatorTokens;
 import io.tallyhouse.gateway.auth.Tokens;
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.runtime.Repeats;
 import io.tallyhouse.server.config.NodeConfig;
 import io.tallyhouse.transport.PemTls;
 import io.tallyhouse.transport.Tls;
@@ -22,15 +23,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's operator tokens and certificate. It follows their files, so that either can be replaced while it serves. */
 final class NodeSecurity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
-    private static final long POLL_SECONDS = 1;
-    private static final long SUSPENSION_POLL_SECONDS = 10;
+    private static final Duration POLL = Duration.ofSeconds(1);
+    private static final Duration SUSPENSION_POLL = Duration.ofSeconds(10);
 
     private final NodeConfig config;
     private final OperatorTokens operatorTokens;
@@ -44,7 +44,7 @@ final class NodeSecurity implements AutoCloseable {
         this.config = config;
         this.operatorTokens = new OperatorTokens(config.adminTokens());
         this.tls = config.loadTls();
-        var _ = timer.scheduleWithFixedDelay(this::reload, POLL_SECONDS, POLL_SECONDS, TimeUnit.SECONDS);
+        Repeats.every(POLL, timer, "reload tokens and certificates", this::reload);
     }
 
     Tls tls() {
@@ -67,8 +67,7 @@ final class NodeSecurity implements AutoCloseable {
                 config.settings(),
                 InstantSource.system(),
                 System::nanoTime);
-        var _ = timer.scheduleWithFixedDelay(
-                permits::recheckSuspensions, SUSPENSION_POLL_SECONDS, SUSPENSION_POLL_SECONDS, TimeUnit.SECONDS);
+        Repeats.every(SUSPENSION_POLL, timer, "check suspensions", permits::recheckSuspensions);
         Tokens tokens = new Tokens(secret, config.settings().get(GatewaySettings.TOKEN_LIFETIME), permits, clock);
         return new Gateway.Security(secret, new Guard(tokens, operatorTokens), permits, tls());
     }

@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
 
@@ -27,6 +29,7 @@ final class Account {
     /** Other nodes are told at once of one part in this many of a limit, or of a second of a rate. */
     private static final long URGENT_PARTS = 50;
 
+    private static final int MOST_SEATS_SEARCHED = 1024;
     private static final double REJECTIONS_PER_SECOND = 50;
     private static final long LONGEST_HOLD_NANOS = 2_000_000_000;
 
@@ -68,7 +71,7 @@ final class Account {
     private long refused;
     private long unreportedRefusals;
     private boolean hasNews;
-    private int connectionsHere;
+    private final SequencedSet<Seat> seats = new LinkedHashSet<>();
     private int connectionsReported;
     private int slowdown = 1;
 
@@ -179,35 +182,54 @@ final class Account {
         hasNews = true;
     }
 
-    synchronized void connect(long nowNanos) {
+    /** Returns the seat that has made way, whose connection must be closed. */
+    synchronized Optional<Seat> connect(Seat seat, long nowNanos) {
+        Optional<Seat> unseated = Optional.empty();
         if (connections(nowNanos) >= allowed(Limit.CONNECTIONS)) {
-            throw OverLimit.refusal("this tenant is at its limit 'connections' of " + allowed(Limit.CONNECTIONS), 0);
+            unseated = takeLongIdleSeat(nowNanos);
+            if (unseated.isEmpty()) {
+                throw OverLimit.refusal(
+                        "this tenant is at its limit 'connections' of " + allowed(Limit.CONNECTIONS), 0);
+            }
         }
-        connectionsHere++;
+        seats.add(seat);
+        return unseated;
     }
 
-    synchronized void disconnect() {
-        connectionsHere--;
+    /** Each search goes on from where the last one ended. */
+    private Optional<Seat> takeLongIdleSeat(long nowNanos) {
+        for (int looks = Math.min(seats.size(), MOST_SEATS_SEARCHED); looks > 0; looks--) {
+            Seat next = seats.removeFirst();
+            if (next.isLongIdle(nowNanos)) {
+                return Optional.of(next);
+            }
+            seats.addLast(next);
+        }
+        return Optional.empty();
+    }
+
+    synchronized void disconnect(Seat seat) {
+        seats.remove(seat);
         hasNews = true;
     }
 
     /** @param inTurn whether to report even what matters to no limit */
     synchronized Optional<TenantReport> takeReport(long backlogSeconds, boolean inTurn) {
-        boolean anything = hasNews || connectionsHere > 0;
+        boolean anything = hasNews || !seats.isEmpty();
         if (backlogSeconds == 0 && !(anything && (inTurn || isUrgent()))) {
             return Optional.empty();
         }
         TenantReport.Builder report = TenantReport.newBuilder()
                 .setTenant(tenant)
                 .setRefused(unreportedRefusals)
-                .setConnections(connectionsHere)
+                .setConnections(seats.size())
                 .setBacklogSeconds(backlogSeconds);
         for (Meter meter : meters.values()) {
             report.addSpent(meter.unreported);
             meter.unreported = 0;
         }
         unreportedRefusals = 0;
-        connectionsReported = connectionsHere;
+        connectionsReported = seats.size();
         hasNews = false;
         return Optional.of(report.build());
     }
@@ -255,7 +277,7 @@ final class Account {
     }
 
     private boolean isUrgent() {
-        boolean urgent = Math.max(connectionsHere, connectionsReported) * URGENT_PARTS >= allowed(Limit.CONNECTIONS);
+        boolean urgent = Math.max(seats.size(), connectionsReported) * URGENT_PARTS >= allowed(Limit.CONNECTIONS);
         for (Limit limit : Limit.RATES) {
             urgent |= meter(limit).unreported * slowdownOf(limit) * URGENT_PARTS >= allowed(limit);
         }
@@ -263,7 +285,7 @@ final class Account {
     }
 
     private long connections(long nowNanos) {
-        long count = connectionsHere;
+        long count = seats.size();
         for (Iterator<Connections> nodes = connectionsElsewhere.values().iterator(); nodes.hasNext(); ) {
             Connections heard = nodes.next();
             if (nowNanos - heard.untilNanos() > 0) {

@@ -3,7 +3,7 @@ package io.tallyhouse.admission;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.admission.proto.UsageReport;
-import io.tallyhouse.model.RequestException;
+import io.tallyhouse.runtime.Repeats;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
@@ -13,7 +13,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,15 +82,6 @@ public final class AdmissionTimers implements AutoCloseable {
     }
 
     private static void repeat(ScheduledExecutorService timer, long intervalMs, Runnable job) {
-        Runnable guarded = () -> {
-            try {
-                job.run();
-            } catch (RequestException unavailable) {
-                LOG.debug("admission's background work must wait: {}", unavailable.getMessage());
-            } catch (RuntimeException bug) {
-                LOG.error("admission's background work failed", bug);
-            }
-        };
-        var _ = timer.scheduleWithFixedDelay(guarded, 0, intervalMs, TimeUnit.MILLISECONDS);
+        Repeats.from(Duration.ZERO, Duration.ofMillis(intervalMs), timer, "do admission's background work", job);
     }
 }

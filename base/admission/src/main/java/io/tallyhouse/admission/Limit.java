@@ -18,7 +18,7 @@ public enum Limit {
     PINS(true, 500, "Pins that a tenant takes, renews or ends a second"),
     TOKENS(true, 100, "Tokens issued to a tenant a second"),
     BYTES(true, 1L << 30, "Bytes that a tenant moves through S3 a second; a call counts as 16 KiB more"),
-    CONNECTIONS(false, 5_000, "A tenant's open connections, on all ports of all nodes"),
+    CONNECTIONS(false, 5_000, "A tenant's open HTTP and S3 connections, on all nodes"),
     TABLES(false, 500_000, "A tenant's tables and views"),
     QUERIES(true, 200, "Cost a second of the SQL statements that a tenant submits or cancels"),
     OPEN_QUERIES(false, 100, "A tenant's queries that are queued or running"),

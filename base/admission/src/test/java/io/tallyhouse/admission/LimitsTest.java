@@ -157,7 +157,7 @@ class LimitsTest {
         int tenants = 4000;
         peer.set(TENANT, Limit.READS, 10);
         for (int tenant = 1; tenant <= tenants; tenant++) {
-            peer.admission().newSeat().take(tenant);
+            peer.admission().newSeat().take(tenant, () -> {});
             peer.run(tenant, Work.COMMIT, 0, 3);
         }
 
@@ -192,18 +192,19 @@ class LimitsTest {
     @Test
     void connectionsCountOverAllNodesUntilTheirNodeFallsSilent() {
         node.set(TENANT, Limit.CONNECTIONS, 2);
-        peer.admission().newSeat().take(TENANT);
+        peer.admission().newSeat().take(TENANT, () -> {});
         peer.reportTo(node, Map.of());
         Seat shared = node.admission().newSeat();
-        shared.take(TENANT);
-        shared.take(TENANT);
+        shared.take(TENANT, () -> {});
+        shared.take(TENANT, () -> {});
 
-        assertThatThrownBy(() -> node.admission().newSeat().take(TENANT)).hasMessageContaining("'connections' of 2");
-        shared.take(OTHER);
-        node.admission().newSeat().take(TENANT);
+        assertThatThrownBy(() -> node.admission().newSeat().take(TENANT, () -> {}))
+                .hasMessageContaining("'connections' of 2");
+        shared.take(OTHER, () -> {});
+        node.admission().newSeat().take(TENANT, () -> {});
         node.advanceMs(3000);
         node.admission().accounts().settle(Map.of());
-        node.admission().newSeat().take(TENANT);
+        node.admission().newSeat().take(TENANT, () -> {});
     }
 
     @Test

@@ -48,6 +48,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable ServerExchange exchange;
     private @Nullable Future<?> timer;
     private volatile boolean stranger = true;
+    private volatile int caller;
     private boolean advancing;
     private boolean limited;
     private long deadlineNanos;
@@ -119,6 +120,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return channel.close();
     }
 
+    /** From any thread. */
+    void hangUp() {
+        var _ = close();
+    }
+
     /** From any thread: whether a request awaits its reply. */
     boolean isBusy() {
         State now = state;
@@ -149,11 +155,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** From any thread. */
-    void identified() {
+    void identified(int by) {
         used = true;
-        if (stranger) {
+        if (stranger || by != caller) {
             stranger = false;
-            open.identified(this);
+            caller = by;
+            open.identified(this, by);
+        }
+    }
+
+    /** The whole request has come, so any further wait is the server's. */
+    void heardOut() {
+        if (stranger) {
+            open.servingStranger(this);
         }
     }
 
@@ -176,6 +190,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
         } else if (lastWrite == null || lastWrite.isDone()) {
             state = State.SKIPPING;
+            if (stranger) {
+                open.servedStranger(this);
+            }
             limitStall();
             advance();
         } else {

@@ -17,6 +17,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.EventExecutor;
+import io.tallyhouse.transport.ClientSockets;
 import io.tallyhouse.transport.EventLoops;
 import io.tallyhouse.transport.Tls;
 import java.io.IOException;
@@ -54,11 +55,13 @@ public final class HttpServer implements AutoCloseable {
     private final List<EventLoopGroup> loopsOfPorts = new CopyOnWriteArrayList<>();
 
     private final Tls tls;
+    private final ClientSockets sockets;
     private final List<HttpPort> ports = new CopyOnWriteArrayList<>();
 
     private volatile BooleanSupplier unwell = () -> false;
 
-    public HttpServer(Tls tls) {
+    public HttpServer(Tls tls, ClientSockets sockets) {
+        this.sockets = sockets;
         this.tls = tls;
     }
 
@@ -81,6 +84,7 @@ public final class HttpServer implements AutoCloseable {
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor, loops)
                 .channel(EventLoops.listeningSocket())
+                .handler(sockets.doorOf(open))
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 // One read a turn, so that a long body holds up its loop's other connections only briefly.

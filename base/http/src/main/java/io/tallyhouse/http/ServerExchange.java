@@ -57,9 +57,14 @@ public final class ServerExchange {
         return task -> connection.backlog().add(tenant, task);
     }
 
-    /** The client has shown valid credentials, so its connection is a stranger no more. */
-    public void identified() {
-        connection.identified();
+    /** The client has shown this caller's credentials, so its connection is a stranger no more. */
+    public void identified(int caller) {
+        connection.identified(caller);
+    }
+
+    /** Closes the connection, from any thread. It may be kept after the exchange has finished. */
+    public Runnable hangUp() {
+        return connection::hangUp;
     }
 
     /** Whether the server is waiting for its last requests to end. */
@@ -189,6 +194,7 @@ public final class ServerExchange {
         }
         if (onInput != null && bodyEnded) {
             ignoreBody();
+            connection.heardOut();
             receiver.ended();
         } else if (onInput != null && (bodyBroken || inbound.isClosed())) {
             ignoreBody();

@@ -2,6 +2,7 @@ package io.tallyhouse.transport;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tallyhouse.runtime.Repeats;
 import io.tallyhouse.transport.wire.ClockReading;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -44,20 +45,23 @@ public final class ClockSync implements AutoCloseable {
     private void run() {
         try {
             while (true) {
-                Collection<String> all = peers.get();
-                List<CompletableFuture<Optional<ClusterClock.Peer>>> asked = all.stream()
-                        .filter(transport::isConnected)
-                        .sorted()
-                        .limit(MAX_ASKED)
-                        .map(this::ask)
-                        .toList();
-                clock.compare(
-                        asked.stream().flatMap(reply -> reply.join().stream()).toList(), all.isEmpty());
+                Repeats.attempt("compare clocks", this::compare);
                 Thread.sleep(clock.isSettled() ? SETTLED_PAUSE : UNSETTLED_PAUSE);
             }
         } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private void compare() {
+        Collection<String> all = peers.get();
+        List<CompletableFuture<Optional<ClusterClock.Peer>>> asked = all.stream()
+                .filter(transport::isConnected)
+                .sorted()
+                .limit(MAX_ASKED)
+                .map(this::ask)
+                .toList();
+        clock.compare(asked.stream().flatMap(reply -> reply.join().stream()).toList(), all.isEmpty());
     }
 
     private CompletableFuture<Optional<ClusterClock.Peer>> ask(String node) {

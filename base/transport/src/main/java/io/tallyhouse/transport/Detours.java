@@ -2,6 +2,7 @@ package io.tallyhouse.transport;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.runtime.Repeats;
 import io.tallyhouse.transport.wire.Relayed;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,7 +89,7 @@ final class Detours {
     }
 
     void tickOn(ScheduledExecutorService thread) {
-        var _ = thread.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+        Repeats.every(Duration.ofMillis(TICK_MS), thread, "watch the links", this::tick);
     }
 
     private void tick() {

@@ -30,7 +30,7 @@ public final class EventLoops {
         return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
     }
 
-    static Class<? extends SocketChannel> diallingSocket() {
-        return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+    static SocketChannel newDiallingSocket() {
+        return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     }
 }

@@ -2,6 +2,8 @@ package io.tallyhouse.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -22,6 +24,12 @@ final class IoThreads implements AutoCloseable {
     private final EventLoopGroup raft = EventLoops.start("raft", 1);
     private final EventLoopGroup storeWrites = EventLoops.start("store-relay", 1);
 
+    private final ChannelFactory<? extends Channel> sockets;
+
+    IoThreads(ChannelFactory<? extends Channel> sockets) {
+        this.sockets = sockets;
+    }
+
     EventLoop next() {
         return group.next();
     }
@@ -38,7 +46,7 @@ final class IoThreads implements AutoCloseable {
     Bootstrap dialler(EventLoop thread) {
         return new Bootstrap()
                 .group(thread)
-                .channel(EventLoops.diallingSocket())
+                .channelFactory(sockets)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .option(ChannelOption.TCP_NODELAY, true)

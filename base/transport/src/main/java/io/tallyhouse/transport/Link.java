@@ -1,5 +1,6 @@
 package io.tallyhouse.transport;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.Bootstrap;
@@ -162,7 +163,7 @@ final class Link {
         long retryMs = FIRST_RETRY_MS;
         try {
             for (DialledConnection connection = first; ; connection = newConnection()) {
-                boolean worked = useUntilClosed(connection);
+                boolean worked = tryToUse(connection);
                 retryMs = worked ? FIRST_RETRY_MS : Math.min(2 * retryMs, SLOWEST_RETRY_MS);
                 if (retryNow.tryAcquire(retryMs, TimeUnit.MILLISECONDS)) {
                     retryNow.drainPermits();
@@ -173,6 +174,23 @@ final class Link {
         }
     }
 
+    /** Nothing but its closing may end a link. */
+    private boolean tryToUse(DialledConnection connection) throws InterruptedException {
+        try {
+            return useUntilClosed(connection);
+        } catch (RuntimeException | Error problem) {
+            ended(connection);
+            logChange("unreachable: " + Throwables.getRootCause(problem).getMessage());
+            return false;
+        }
+    }
+
+    private void ended(DialledConnection connection) {
+        usable = null;
+        connected = false;
+        connection.end();
+    }
+
     private boolean useUntilClosed(DialledConnection connection) throws InterruptedException {
         ChannelFuture dial = bootstrap
                 .clone()
@@ -181,9 +199,7 @@ final class Link {
         Channel channel = dial.channel();
         CompletableFuture<String> endReason = new CompletableFuture<>();
         var _ = channel.closeFuture().addListener(_ -> {
-            usable = null;
-            connected = false;
-            connection.end();
+            ended(connection);
             endReason.complete(connection.endReason());
             if (connection.isAuthenticated()) {
                 onEnd.run();
@@ -194,8 +210,12 @@ final class Link {
                 var _ = channel.closeFuture().await();
             }
         } finally {
-            var _ = channel.close();
+            // A dial that got no socket has a stand-in, which cannot be closed.
+            if (channel.isOpen()) {
+                var _ = channel.close();
+            }
         }
+        ended(connection);
         logChange("unreachable: "
                 + (dial.isSuccess() ? endReason.join() : dial.cause().getMessage()));
         leadsToStranger = connection.metStranger();

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.upgrade.Level;
+import io.tallyhouse.runtime.Repeats;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -24,7 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +35,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final String self;
     private final Side side;
     private final Tls tls;
-    private final IoThreads threads = new IoThreads();
-    private final Executor selfThread = threads.next();
+    private final IoThreads threads;
+    private final Executor selfThread;
     private final Handlers handlers = new Handlers();
     private final Map<String, PeerLinks> peers = new ConcurrentHashMap<>();
     private final Map<Lane, PeerConnection> acceptedTwoWay = new ConcurrentHashMap<>();
@@ -54,6 +54,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** Starts listening; port 0 picks a free one. */
     public NettyTransport(String self, InetSocketAddress listenAddress, ClusterSecret secret, Tls tls)
             throws IOException {
+        this(self, listenAddress, secret, tls, new IoThreads(EventLoops::newDiallingSocket));
+    }
+
+    NettyTransport(String self, InetSocketAddress listenAddress, ClusterSecret secret, Tls tls, IoThreads threads)
+            throws IOException {
+        this.threads = threads;
+        this.selfThread = threads.next();
         this.tls = tls;
         this.self = self;
         this.relay = new Relay(self, handlers, this::connectionTo);
@@ -249,9 +256,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     private void closeUnusedLinksRegularly() {
-        long periodMs = PeerLinks.UNUSED_AFTER.toMillis();
-        var _ = threads.next()
-                .scheduleWithFixedDelay(this::closeUnusedLinks, periodMs, periodMs, TimeUnit.MILLISECONDS);
+        Repeats.every(PeerLinks.UNUSED_AFTER, threads.next(), "close unused links", this::closeUnusedLinks);
     }
 
     void closeUnusedLinks() {

@@ -26,7 +26,7 @@ class ConversationFuzzTest {
     private static final int SEEDS = Integer.getInteger("fuzz.scale", 1) * 3000;
     private static final ClusterSecret SECRET = new ClusterSecret("s".repeat(32));
     private static final int HANDSHAKE_STEPS = 3;
-    private static final IoThreads THREADS = new IoThreads();
+    private static final IoThreads THREADS = new IoThreads(EventLoops::newDiallingSocket);
 
     private static final class Conversation implements AutoCloseable {
         final List<String> heard = new ArrayList<>();

@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelException;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Failure;
 import java.io.DataInputStream;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -67,6 +69,27 @@ class NettyTransportTest extends TransportContract {
         await().until(() -> !a.isConnected("b"));
         running.put("b", new NettyTransport("b", loopback(port), SECRET));
         await().until(() -> a.isConnected("b"));
+    }
+
+    @Test
+    void aNodeThatHadNoDescriptorsDialsAgainOnceItHas() throws IOException {
+        AtomicBoolean hasDescriptors = new AtomicBoolean();
+        IoThreads threads = new IoThreads(() -> {
+            if (!hasDescriptors.get()) {
+                throw new ChannelException("Too many open files");
+            }
+            return EventLoops.newDiallingSocket();
+        });
+        b.onCall(Service.QUERY, ECHO);
+        try (NettyTransport starved = new NettyTransport("c", loopback(0), SECRET, Tls.NONE, threads)) {
+            starved.setPeers(Map.of("b", addresses.get("b")));
+            assertUnavailable(starved.call("b", Service.QUERY, PING, PATIENCE));
+
+            hasDescriptors.set(true);
+
+            await().until(() -> starved.isConnected("b"));
+            assertThat(starved.call("b", Service.QUERY, PING, PATIENCE)).succeedsWithin(PATIENCE);
+        }
     }
 
     @Test

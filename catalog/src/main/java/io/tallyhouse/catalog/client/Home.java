@@ -21,12 +21,12 @@ import io.tallyhouse.catalog.client.tenants.TenantChores;
 import io.tallyhouse.catalog.client.tenants.Tenants;
 import io.tallyhouse.catalog.protocol.HomeSettings;
 import io.tallyhouse.replication.Groups;
+import io.tallyhouse.runtime.Repeats;
 import io.tallyhouse.runtime.Settings;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -82,7 +82,6 @@ public final class Home implements AutoCloseable {
     }
 
     /** Also starts sweeping the shards that this node leads. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A sweep logs its own failures.
     public static Home start(
             Groups groups,
             TableLifecycle lifecycle,
@@ -98,10 +97,9 @@ public final class Home implements AutoCloseable {
                 new SecureRandom(),
                 wait -> LockSupport.parkNanos(wait.toNanos()),
                 System::nanoTime);
-        long intervalMs = SWEEP_INTERVAL.toMillis();
-        home.timer.scheduleWithFixedDelay(home.sweeper::sweep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
-        home.timer.scheduleWithFixedDelay(home.review::runIfWanted, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
-        home.timer.scheduleWithFixedDelay(home.auditLog::catchUp, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        Repeats.every(SWEEP_INTERVAL, home.timer, "sweep the home shards", home.sweeper::sweep);
+        Repeats.every(SWEEP_INTERVAL, home.timer, "review the home shards", home.review::runIfWanted);
+        Repeats.every(SWEEP_INTERVAL, home.timer, "write the audit log", home.auditLog::catchUp);
         return home;
     }
 

@@ -69,6 +69,7 @@ record ObjectWrites(ObjectStore store, RenderedObjects iceberg, UploadReceipts r
     void putSmall(Call call, Pass pass) {
         SmallBody body = readSmall(call);
         Futures.await(pass.turn());
+        call.exchange().requireClient();
         acknowledgeSmall(call, body, Futures.await(store.beginPut(call.key(), body.content(), body.md5())));
     }
 

@@ -48,6 +48,7 @@ public final class RequestFlow {
         this.dispatcher = dispatcher;
         this.exchange = exchange;
         this.seat = seat;
+        seat.beganRequest();
     }
 
     /** Serves the request on a thread that may block. */
@@ -114,6 +115,9 @@ public final class RequestFlow {
     /** Returns its failure, if any. */
     private Optional<Throwable> serve(Call call) {
         try {
+            if (onlyReads()) {
+                exchange.requireClient();
+            }
             takeMemory();
             dispatcher.run(requireNonNull(operation), call);
             return Optional.empty();
@@ -122,10 +126,14 @@ public final class RequestFlow {
         }
     }
 
-    private boolean readsObject(Call call) {
+    /** Any other request ends by itself if its client has left, since its body is gone, or is a deletion that needs no reply. */
+    private boolean onlyReads() {
         HttpMethod method = exchange.request().method();
-        return (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD))
-                && !call.target().key().isEmpty();
+        return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+    }
+
+    private boolean readsObject(Call call) {
+        return onlyReads() && !call.target().key().isEmpty();
     }
 
     private Call authenticate() {
@@ -146,7 +154,7 @@ public final class RequestFlow {
     private Pass admit(Call call, Work work) {
         tenant = call.grant().table().tenant();
         takeSeat();
-        exchange.identified();
+        exchange.identified(tenant);
         operation = Operation.of(exchange.request(), call.target());
         checkNames(call.target());
         try {
@@ -170,7 +178,7 @@ public final class RequestFlow {
 
     private void takeSeat() {
         try {
-            seat.take(tenant);
+            seat.take(tenant, exchange.hangUp());
         } catch (RequestException refusal) {
             exchange.closeAfterReply();
             throw S3Error.SLOW_DOWN.because(refusal.getMessage());
@@ -209,6 +217,7 @@ public final class RequestFlow {
             }
             dispatcher.record(operation, exchange.status(), System.nanoTime() - startNanos);
         } finally {
+            seat.endedRequest();
             exchange.finish();
         }
     }

@@ -26,6 +26,7 @@ import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.s3.auth.SignedCredentials;
+import io.tallyhouse.transport.ClientSockets;
 import io.tallyhouse.transport.Tls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -77,7 +78,7 @@ public final class Front implements AutoCloseable {
     /** The node that was told, and the key, receipt and content of each upload that one was told of. */
     final List<List<String>> notedUploads = new CopyOnWriteArrayList<>();
 
-    private final HttpServer server = new HttpServer(Tls.NONE);
+    private final HttpServer server = new HttpServer(Tls.NONE, ClientSockets.ofThisProcess());
     private final HttpPort port;
     private final List<S3Client> clients = new ArrayList<>();
 
@@ -126,6 +127,10 @@ public final class Front implements AutoCloseable {
         options.accept(builder);
         clients.add(builder.build());
         return clients.getLast();
+    }
+
+    int connectionCount() {
+        return port.connectionCount();
     }
 
     URI endpoint() {

@@ -6,6 +6,7 @@ import java.util.Optional;
 
 /** Stands for the catalog's word on a secret. */
 final class SwitchedPermit implements Permit {
+    volatile Runnable beforeConfirming = () -> {};
     private volatile Optional<Failure> refusal = Optional.empty();
 
     void refuseWith(Failure failure) {
@@ -29,6 +30,7 @@ final class SwitchedPermit implements Permit {
 
     @Override
     public void confirm() {
+        beforeConfirming.run();
         refusal.ifPresent(failure -> {
             throw failure.because("the catalog says no");
         });

@@ -1,9 +1,5 @@
 package io.tallyhouse.store;
 
-import static org.awaitility.Awaitility.await;
-import java.util.stream.IntStream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static io.tallyhouse.store.StoreCluster.CLIENT;
 import static io.tallyhouse.store.StoreCluster.assertFails;
 import static io.tallyhouse.store.StoreCluster.bytes;
@@ -11,6 +7,7 @@ import static io.tallyhouse.store.StoreCluster.eventually;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
@@ -37,8 +34,11 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -48,7 +48,7 @@ class LayeringTest {
             entry("maintenance", List.of("runtime", "data")),
             entry("client", List.of("data")),
             entry("postgres", List.of("runtime", "transport", "client", "query")),
-            entry("query", List.of("runtime", "data", "client", "catalog")),
+            entry("query", List.of("runtime", "transport", "data", "client", "catalog")),
             entry(
                     "gateway",
                     List.of(
@@ -155,6 +155,17 @@ class LayeringTest {
                         .filter(LayeringTest::isForbidden)
                         .map(Dependency::getDescription))
                 .isEmpty();
+    }
+
+    /** An executor ends a periodic task at its first exception, and tells nobody. */
+    @Test
+    void aNodesPeriodicTasksAllGoThroughRepeats() {
+        assertThat(PRODUCT.stream()
+                        .filter(type -> !Set.of("bench", "harness", "torture").contains(module(type)))
+                        .flatMap(type -> type.getMethodCallsFromSelf().stream())
+                        .filter(call -> call.getName().matches("schedule(WithFixedDelay|AtFixedRate)"))
+                        .map(call -> call.getOriginOwner().getSimpleName()))
+                .containsExactly("Repeats");
     }
 
     @Test

@@ -66,7 +66,10 @@ public final class ApiSession implements HttpSession {
             return;
         }
         dispatcher.label(response, wire.head(), account.caller());
-        var _ = wire.write(response.message()).addListener(_ -> onceSent.run());
+        var _ = wire.write(response.message()).addListener(_ -> {
+            account.endedRequest();
+            onceSent.run();
+        });
         wire.finish();
     }
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.gateway.http;
 
 import io.tallyhouse.admission.Seat;
+import io.tallyhouse.http.ServerExchange;
 import io.tallyhouse.model.Failure;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -35,6 +36,11 @@ final class ConnectionAccount {
 
     void beganRequest() {
         caller = 0;
+        seat.beganRequest();
+    }
+
+    void endedRequest() {
+        seat.endedRequest();
     }
 
     /** The tenant whose token the present request has shown, or zero. */
@@ -43,11 +49,11 @@ final class ConnectionAccount {
     }
 
     /** Refuses a tenant that has too many connections. Through a proxy, each request may be another tenant's. */
-    void tenant(int id) {
+    void tenant(int id, ServerExchange wire) {
         caller = id;
         if (id != tenant) {
             turnedAway = true;
-            seat.take(id);
+            seat.take(id, wire.hangUp());
             turnedAway = false;
             tenant = id;
             strikes = 0;

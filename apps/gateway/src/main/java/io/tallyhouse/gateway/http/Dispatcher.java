@@ -73,12 +73,12 @@ public final class Dispatcher {
         SignedIn caller = null;
         if (route.audience() == Audience.OPERATOR) {
             guard.requireOperator(authorization);
-            wire.identified();
+            wire.identified(0);
         } else if (route.audience() == Audience.TENANT) {
             caller = guard.identify(authorization);
             Client client = caller.client();
-            connection.tenant(client.tenant().id());
-            wire.identified();
+            connection.tenant(client.tenant().id(), wire);
+            wire.identified(client.tenant().id());
             admission.check(client.tenant().id(), route.work(), HttpUtil.getContentLength(head, 0L));
             String prefix = match.parameters().get("prefix");
             if (prefix != null && !prefix.equals(client.tenant().name())) {

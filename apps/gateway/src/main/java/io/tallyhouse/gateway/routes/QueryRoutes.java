@@ -1,6 +1,5 @@
 package io.tallyhouse.gateway.routes;
 
-import io.tallyhouse.runtime.Patience;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -45,6 +44,7 @@ import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.upgrade.Change;
+import io.tallyhouse.runtime.Patience;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -79,8 +79,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     public void addTo(Routes routes) {
         routes.tenant(TenantRole.READ, POST, QUERIES, this::submit).taking(WAIT_OPTIONS);
         routes.tenant(GET, QUERIES, this::listAsTenant).taking(LIST_OPTIONS);
-        routes.tenant(GET, QUERIES + ONE, this::watch)
-                .taking(WAIT_OPTIONS);
+        routes.tenant(GET, QUERIES + ONE, this::watch).taking(WAIT_OPTIONS);
         routes.tenant(TenantRole.READ, DELETE, QUERIES + ONE, this::cancelAsTenant);
         routes.tenant(GET, QUERIES + ONE + "/rows", this::rows)
                 .taking(Paging.OPTIONS)
@@ -243,7 +242,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
             return awaited(request, find(request));
         }
         QueryRecord latest = await(request, lightened(find(request)), awaitedPages(request), waitMs);
-        return Response.json(shown(request, latest.hasJob() && latest.getJob().equals(LET_GO) ? find(request) : latest));
+        return Response.json(
+                shown(request, latest.hasJob() && latest.getJob().equals(LET_GO) ? find(request) : latest));
     }
 
     private static QueryRecord lightened(QueryRecord record) {
@@ -410,7 +410,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private QueryRecord find(Request request) {
-        QueryRecord record = queries.find(request.tenant(), idInPath(request, request.tenant().id()));
+        QueryRecord record = queries.find(
+                request.tenant(), idInPath(request, request.tenant().id()));
         if (!isVisible(request.client(), record)) {
             throw LedgerRules.noSuchQuery();
         }

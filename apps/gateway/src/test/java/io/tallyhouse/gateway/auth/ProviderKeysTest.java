@@ -50,9 +50,7 @@ class ProviderKeysTest {
         await().until(() -> crowd.stream().filter(each -> !each.isDone()).count() == ProviderKeys.PATIENT_SIGN_INS);
         assertThat(look("old")).isEqualTo(Outcome.FOUND);
         answer.complete(only("new"));
-        assertThat(crowd)
-                .filteredOn(each -> each.join() == Outcome.FOUND)
-                .hasSize(ProviderKeys.PATIENT_SIGN_INS);
+        assertThat(crowd).filteredOn(each -> each.join() == Outcome.FOUND).hasSize(ProviderKeys.PATIENT_SIGN_INS);
         assertThat(fetches).hasValue(3);
     }
 

@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.client.queries;
 
-import io.tallyhouse.model.upgrade.Change;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.protocol.LedgerRules;
@@ -19,6 +18,7 @@ import io.tallyhouse.catalog.protocol.queries.ResultStream;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.replication.Groups;
 import java.time.Duration;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.tallyhouse.catalog.client.queries;
 
-import io.tallyhouse.catalog.protocol.TenantAccount;
-import io.tallyhouse.catalog.protocol.queries.QueryId;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.catalog.protocol.queries.Job;
 import io.tallyhouse.catalog.protocol.queries.Lifetimes;
 import io.tallyhouse.catalog.protocol.queries.Query;
 import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
 import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.time.Duration;

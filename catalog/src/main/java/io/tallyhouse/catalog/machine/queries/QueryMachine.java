@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.machine.queries;
 
-import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.machine.rows.ShardLevel;
 import io.tallyhouse.catalog.protocol.CommandRules;
@@ -9,6 +8,7 @@ import io.tallyhouse.catalog.protocol.StoredMessages;
 import io.tallyhouse.catalog.protocol.queries.Query;
 import io.tallyhouse.catalog.protocol.queries.QueryCommand;
 import io.tallyhouse.catalog.protocol.queries.QueryQuestion;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.catalog.protocol.queries.QueryReply;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;

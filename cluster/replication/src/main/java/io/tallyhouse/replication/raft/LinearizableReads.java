@@ -1,6 +1,5 @@
 package io.tallyhouse.replication.raft;
 
-import io.tallyhouse.replication.Groups;
 import com.google.protobuf.ByteString;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
@@ -9,6 +8,7 @@ import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.statemachine.NoOp;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.platform.DamagedException;

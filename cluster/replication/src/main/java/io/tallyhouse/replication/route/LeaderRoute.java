@@ -1,13 +1,10 @@
 package io.tallyhouse.replication.route;
 
-import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.transport.Transport;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

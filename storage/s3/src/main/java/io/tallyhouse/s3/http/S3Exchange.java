@@ -140,8 +140,19 @@ public final class S3Exchange {
         pass = charged;
     }
 
-    public void identified() {
-        wire.identified();
+    public void identified(int tenant) {
+        wire.identified(tenant);
+    }
+
+    /** Call it after a wait. Otherwise a backlog would be spent on requests that have already been sent again. */
+    public void requireClient() {
+        if (wire.hasClientLeft()) {
+            throw S3Error.SLOW_DOWN.because("the client left before the request's turn came");
+        }
+    }
+
+    public Runnable hangUp() {
+        return wire.hangUp();
     }
 
     public void closeAfterReply() {

@@ -1,11 +1,11 @@
 package io.tallyhouse.store.agreement;
 
-import io.tallyhouse.runtime.scheduler.Payer;
-import io.tallyhouse.model.TableId;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.runtime.scheduler.Payer;
 import io.tallyhouse.store.ReplicatedStore;
 import io.tallyhouse.store.agreement.WriteOffers.Offer;
 import io.tallyhouse.store.format.Outcome;

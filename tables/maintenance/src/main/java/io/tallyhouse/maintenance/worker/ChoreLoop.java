@@ -114,7 +114,7 @@ final class ChoreLoop implements AutoCloseable {
         }
         try {
             return upkeep.claim(shard, plan.chore(), limit, plan.lease());
-        } catch (RuntimeException problem) {
+        } catch (RuntimeException | Error problem) {
             long nowNanos = System.nanoTime();
             restUntilNanos.put(shard, nowNanos + LEAST_REST.toNanos() + REST_FACTOR * (nowNanos - startNanos));
             metrics.counter("tallyhouse.maintenance.failed.claims", "chore", name)

@@ -18,7 +18,7 @@ public final class Ticker implements AutoCloseable {
             for (Duration pause = first; sleep(pause); pause = interval) {
                 try {
                     step.run();
-                } catch (RuntimeException failed) {
+                } catch (RuntimeException | Error failed) {
                     LOG.atLevel(closed ? Level.DEBUG : Level.WARN)
                             .log("A step failed, and will be tried again: {}", failed.toString());
                 }

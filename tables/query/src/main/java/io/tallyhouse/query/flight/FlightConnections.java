@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.tallyhouse.query.service.FairConnections;
+import io.tallyhouse.transport.ClientSockets;
 import java.net.SocketAddress;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,16 +25,18 @@ final class FlightConnections implements ServerInterceptor {
     private static final Context.Key<SocketAddress> PEER = Context.key("peer");
 
     private final FairConnections bound;
+    private final ClientSockets sockets;
     private final Map<SocketAddress, Channel> byPeer = Collections.synchronizedMap(new HashMap<>());
 
-    FlightConnections(int max) {
-        this.bound = new FairConnections(max);
+    FlightConnections(FairConnections bound, ClientSockets sockets) {
+        this.bound = bound;
+        this.sockets = sockets;
     }
 
     /** gRPC shows a connection to no one before its handshake, and then not in a form that can be closed. */
     ServerChannel newListener() {
         ServerChannel listener = new NioServerSocketChannel();
-        listener.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+        listener.pipeline().addLast(sockets.doorOf(bound), new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object accepted) {
                 context.fireChannelRead(accepted);

@@ -7,7 +7,9 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.query.service.FairConnections;
 import io.tallyhouse.runtime.Scheduling;
+import io.tallyhouse.transport.ClientSockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -46,9 +48,10 @@ public final class FlightPort implements AutoCloseable {
             Tallyhouse house,
             SignInTokens tokens,
             Supplier<Optional<SslContext>> tls,
-            int maxConnections)
+            FairConnections bound,
+            ClientSockets sockets)
             throws IOException {
-        FlightConnections connections = new FlightConnections(maxConnections);
+        FlightConnections connections = new FlightConnections(bound, sockets);
         Callers callers = new Callers(house, tokens, connections::usedBy);
         Consumer<NettyServerBuilder> limits = builder -> {
             builder.channelFactory(connections::newListener)

@@ -4,7 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import io.netty.channel.Channel;
-import java.util.Collections;
+import io.tallyhouse.transport.ClientSockets;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -15,7 +15,7 @@ import java.util.SequencedSet;
  * Bounds a SQL port's connections. One too many closes the longest unused connection of whoever holds the most, and all
  * that have not signed in count as one holder. So a flood pushes out only itself.
  */
-public final class FairConnections {
+public final class FairConnections implements ClientSockets.Port {
     private static final String STRANGERS = "";
 
     private final int max;
@@ -30,15 +30,27 @@ public final class FairConnections {
 
     public synchronized void opened(Channel channel) {
         if (holders.size() >= max) {
-            SequencedSet<Channel> most =
-                    Collections.max(byHolder.values(), Comparator.comparingInt(SequencedSet::size));
-            Channel unused =
-                    Iterables.tryFind(most, each -> !working.contains(each)).or(most.getFirst());
-            forget(unused);
-            var _ = unused.close();
+            closeOne();
         }
         remember(channel, STRANGERS);
         var _ = channel.closeFuture().addListener(_ -> forget(channel));
+    }
+
+    @Override
+    public synchronized int mostOfOneHolder() {
+        return byHolder.values().stream().mapToInt(SequencedSet::size).max().orElse(0);
+    }
+
+    @Override
+    public synchronized void closeOne() {
+        byHolder.values().stream()
+                .max(Comparator.comparingInt(SequencedSet::size))
+                .map(most ->
+                        Iterables.tryFind(most, each -> !working.contains(each)).or(most.getFirst()))
+                .ifPresent(unused -> {
+                    forget(unused);
+                    var _ = unused.close();
+                });
     }
 
     public synchronized void usedBy(Channel channel, String tenant) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.query.service;
 
-import io.tallyhouse.catalog.protocol.queries.QueryId;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,6 +18,7 @@ import io.tallyhouse.catalog.protocol.queries.Job;
 import io.tallyhouse.catalog.protocol.queries.Lifetimes;
 import io.tallyhouse.catalog.protocol.queries.Query;
 import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
 import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.catalog.protocol.queries.QueryReply;
 import io.tallyhouse.model.catalog.RequestKey;

@@ -1,12 +1,11 @@
 package io.tallyhouse.query.service;
 
-import io.tallyhouse.catalog.client.queries.QueryLedger;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Comparators;
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
 import io.tallyhouse.catalog.client.queries.QueryLedgers;
 import io.tallyhouse.catalog.protocol.QueryStates;
 import io.tallyhouse.catalog.protocol.queries.Query;
@@ -15,12 +14,7 @@ import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /** The requests on this node that wait for queries' ends or pages. This node's worker tells them; of the others they must ask. */
 final class QueryWaiters {

@@ -63,15 +63,17 @@ final class Surveyor implements AutoCloseable {
 
     private void serve() {
         while (sleep(INTERVAL)) {
-            for (QueryLedger ledger : ledgers.ledHere()) {
-                unlessUnderWay(ledger.shard(), () -> survey(ledger));
-                if (ledger.shard() == StrayResults.SWEEPING_SHARD) {
-                    unlessUnderWay(strays, () -> {
-                        Workshop.attempt("sweep the results", strays::sweep);
-                        sleep(StrayResults.INTERVAL);
-                    });
-                }
-            }
+            Workshop.attempt("begin the surveys", () -> ledgers.ledHere().forEach(this::visit));
+        }
+    }
+
+    private void visit(QueryLedger ledger) {
+        unlessUnderWay(ledger.shard(), () -> survey(ledger));
+        if (ledger.shard() == StrayResults.SWEEPING_SHARD) {
+            unlessUnderWay(strays, () -> {
+                Workshop.attempt("sweep the results", strays::sweep);
+                sleep(StrayResults.INTERVAL);
+            });
         }
     }
 

@@ -10,10 +10,9 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.SqlEngine;
 import io.tallyhouse.query.results.Results;
+import io.tallyhouse.runtime.Repeats;
 import java.time.InstantSource;
 import java.util.function.BiConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What running and tidying a query need. */
 record Workshop(
@@ -26,7 +25,6 @@ record Workshop(
         BiConsumer<TenantAccount, Amounts> meter,
         InstantSource clock,
         MeterRegistry metrics) {
-    private static final Logger LOG = LoggerFactory.getLogger(Workshop.class);
 
     QueryLedger ledgerOf(Query query) {
         return ledgers.of(query.getSubmitter().getHomeShard());
@@ -34,13 +32,7 @@ record Workshop(
 
     /** Runs a step of background work, which is simply tried again later if it fails. */
     static void attempt(String purpose, Runnable step) {
-        try {
-            step.run();
-        } catch (RequestException failure) {
-            LOG.debug("cannot {} now: {}", purpose, failure.getMessage());
-        } catch (RuntimeException bug) {
-            LOG.error("cannot {}", purpose, bug);
-        }
+        Repeats.attempt(purpose, step);
     }
 
     static boolean mayPass(RequestException failure) {
