@@ -2278,7 +2278,7 @@ components:
       properties:
         field-id: {type: integer}
         name: {type: string}
-        null-count: {type: integer, description: 'Absent unless every live data file gave one, and for a float in a struct'}
+        null-count: {type: integer, description: 'Absent unless every live data file gave one, for a float in a struct, and for a short while after a large TRUNCATE'}
         lower-bound: {description: A typed value}
         upper-bound: {description: A typed value}
     Snapshot:

@@ -18,6 +18,7 @@ import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.PartitionRemoval;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -159,6 +160,17 @@ final class EventsTable {
 
     long commit(Commit.Builder commit) {
         return catalog.commits().commit(ref, commit.build()).getSnapshotId();
+    }
+
+    /** Removes all the files of a snapshot, as {@code TRUNCATE} does, and returns the commit. */
+    Commit empty(long readSnapshot) {
+        Commit commit = Commit.newBuilder()
+                .setReadSnapshotId(readSnapshot)
+                .addKeys(key("emptying of " + readSnapshot))
+                .addSnapshots(draft(Operation.DELETE, List.of()))
+                .build();
+        catalog.commits().removePartitions(ref, new PartitionRemoval(commit, "", 0));
+        return commit;
     }
 
     void redefine(Consumer<Definition.Builder> change) {

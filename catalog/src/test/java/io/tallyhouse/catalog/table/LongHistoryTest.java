@@ -87,6 +87,10 @@ final class LongHistoryTest {
             }
         }
         table.memory.followRules(Level.NEWEST.rules());
+        checkDrop();
+    }
+
+    private void checkDrop() {
         table.memory.drop(table.id);
         table.collect();
         pins.forEach(pin -> assertThat(Set.copyOf(table.paths(pin.getSnapshot().getId())))
@@ -95,6 +99,43 @@ final class LongHistoryTest {
         pins.forEach(pin -> table.catalog.pins().release(table.id, pin.getNumber()));
         table.collect();
         assertThat(table.storedPaths()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void everyAnswerIsRightWhileEmptyingsAreMarked(int seed) {
+        random = new Random(seed);
+        for (int round = 0; round < 6; round++) {
+            // The oldest releases' rows are among the first that go.
+            table.memory.followRules(round == 0 && seed % 2 == 0 ? CommandRules.RELEASE_0_3 : Level.NEWEST.rules());
+            int days = List.of(1, 5, 400).get(random.nextInt(3));
+            while (live().count() < 700) {
+                append(1 + random.nextInt(1 + random.nextInt(60)), days);
+                if (random.nextInt(15) == 0) {
+                    remove();
+                }
+            }
+            long read = head();
+            table.memory.followRules(Level.NEWEST.rules());
+            pins.add(table.catalog.pins().pin(table.ref, OptionalLong.of(read), Duration.ofHours(24)));
+            IntStream.range(0, random.nextInt(4)).forEach(_ -> append(3, days));
+            empty(read);
+            for (int steps = random.nextInt(6); steps >= 0; steps--) {
+                checkChanges(read, head());
+                checkSnapshot(head());
+                checkSnapshot(read);
+                append(2, days);
+                remove();
+                table.memory.tidyOnce();
+            }
+        }
+        checkObjects(false);
+        if (seed < 3) {
+            table.memory.tidy();
+            checkListings();
+        }
+        pins.add(table.catalog.pins().pin(table.ref, OptionalLong.empty(), Duration.ofHours(24)));
+        checkDrop();
     }
 
     @Test
@@ -217,6 +258,13 @@ final class LongHistoryTest {
         }
     }
 
+    private void empty(long read) {
+        List<Entry> gone = where(entry -> isIn(entry, read));
+        commits.add(table.empty(read));
+        gone.forEach(entry -> entries.put(entry.path(), new Entry(entry.path(), entry.added(), head())));
+        assertThat(table.head().getTotals().getDataFiles()).isEqualTo(live().count());
+    }
+
     private void replace(List<Entry> inputs) {
         commit(
                 Commit.newBuilder().setReadSnapshotId(head()),
@@ -252,12 +300,7 @@ final class LongHistoryTest {
                 .forEach(this::checkSnapshot);
         long after = random.nextLong(floor(), head() + 1);
         long through = random.nextLong(after, head() + 1);
-        assertThat(changes(ChangeScan.Direction.ADDED, after, through))
-                .isEqualTo(where(entry -> entry.added() > after && entry.added() <= through));
-        assertThat(changes(ChangeScan.Direction.REMOVED, after, through))
-                .isEqualTo(where(entry -> entry.removed() > after && entry.removed() <= through).stream()
-                        .sorted(Comparator.comparingLong(Entry::removed))
-                        .toList());
+        checkChanges(after, through);
         assertThat(table.catalog.tables().snapshots(table.ref, after, 100).stream()
                         .map(Snapshot::getId)
                         .toList())
@@ -269,6 +312,15 @@ final class LongHistoryTest {
                         .mapToLong(ColumnStatistics::getNullCount)
                         .sum())
                 .isEqualTo(live().count());
+    }
+
+    private void checkChanges(long after, long through) {
+        assertThat(changes(ChangeScan.Direction.ADDED, after, through))
+                .isEqualTo(where(entry -> entry.added() > after && entry.added() <= through));
+        assertThat(changes(ChangeScan.Direction.REMOVED, after, through))
+                .isEqualTo(where(entry -> entry.removed() > after && entry.removed() <= through).stream()
+                        .sorted(Comparator.comparingLong(Entry::removed))
+                        .toList());
     }
 
     private void checkSnapshot(long snapshotId) {

@@ -58,6 +58,7 @@ public enum Change {
     PROVED_STATISTICS(Level.SEVEN, "marking the files whose statistics their commit has proved"),
     FENCE_BY_SURE_TIME(Level.SEVEN, "a sweep that names the time which its worker is sure of"),
     LIGHT_POLLS(Level.SEVEN, "asking after an open query without its statement"),
+    EMPTYING_AT_ONCE(Level.SEVEN, "emptying a table in one command"),
     ;
 
     private final Level level;

@@ -40,6 +40,7 @@ import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.catalog.Totals;
 import io.tallyhouse.model.catalog.WriterPause;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.upgrade.Change;
@@ -165,6 +166,10 @@ public final class Committer implements Commits {
                             TableCommand.Land.newBuilder().setHeader(new CommitPlan(removal.withoutFiles()).header(0));
                     // It adds no file that could depend on a name.
                     land.getHeaderBuilder().setNamesCheckedVersion(Long.MAX_VALUE);
+                    if (emptiesMany(table.id(), removal)) {
+                        return shards.execute(command(target(table)).setLand(land.setEmpties(true)))
+                                .getResult();
+                    }
                     RemovedPartitions removed = new RemovedPartitions(tables, table.id(), layout, removal);
                     removed.requireNoStrayRow(new MisfiledRows(readers, store.store(), table.id(), layout));
                     StagedCommit stage = new StagedCommit(shards, table, random);
@@ -173,6 +178,17 @@ public final class Committer implements Commits {
                     return shards.execute(command(target(table)).setLand(stage.finish(land, parts.last())))
                             .getResult();
                 }));
+    }
+
+    /** A few files are removed by name, since the shard then notes more about them. */
+    private boolean emptiesMany(TableId table, PartitionRemoval removal) {
+        if (!removal.filterJson().isEmpty() || !shards.has(Change.EMPTYING_AT_ONCE)) {
+            return false;
+        }
+        Totals all = tables.snapshot(
+                        TableRef.byId(table), removal.withoutFiles().getReadSnapshotId())
+                .getTotals();
+        return all.getDataFiles() + all.getDeleteFiles() > CommitParts.CHANGES;
     }
 
     @Override

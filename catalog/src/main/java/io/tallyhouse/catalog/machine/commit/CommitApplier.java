@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.machine.commit;
 
 import io.tallyhouse.catalog.machine.files.ColumnSums;
+import io.tallyhouse.catalog.machine.files.Emptyings;
 import io.tallyhouse.catalog.machine.files.EntryKeys;
 import io.tallyhouse.catalog.machine.files.EntryWriter;
 import io.tallyhouse.catalog.machine.files.IncomingFile;
@@ -100,6 +101,25 @@ public final class CommitApplier {
         landing.check(changes);
         landing.checkSums();
         landing.write(changes);
+        return landing.publish();
+    }
+
+    /** Lands a commit that removes all the files of the snapshot that it read, at a cost that does not depend on them. */
+    public static CommitResult emptying(TableEdit table, CommitHeader header) {
+        Commit commit = header.getCommit();
+        if (commit.getSnapshotsCount() != 1
+                || commit.getSnapshots(0).getOperation() != Operation.DELETE
+                || !commit.hasReadSnapshotId()) {
+            throw Failure.INVALID.because("an emptying is one delete, and names the snapshot that it read");
+        }
+        CommitApplier landing = resume(table, header, begin(table, header));
+        Totals all = new FileConflicts(table, header).checkEmptying();
+        Emptyings.requireRoom(table);
+        landing.removed.getFirst().mergeFrom(all);
+        landing.checkSums();
+        landing.write(FileChanges.getDefaultInstance());
+        Emptyings.begin(
+                table, landing.firstSnapshot, commit.getReadSnapshotId(), all.getDataFiles() + all.getDeleteFiles());
         return landing.publish();
     }
 

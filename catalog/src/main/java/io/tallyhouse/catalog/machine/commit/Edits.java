@@ -77,6 +77,9 @@ public final class Edits {
                             return true;
                         }
                     }
+                    if (changes.pausedAt() != null) {
+                        return true;
+                    }
                 }
             }
         }

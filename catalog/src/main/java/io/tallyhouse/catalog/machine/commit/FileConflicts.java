@@ -26,6 +26,7 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.model.catalog.Totals;
 import io.tallyhouse.replication.Rows;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -132,6 +133,18 @@ final class FileConflicts {
         noteRewritten(file);
     }
 
+    /** For a commit that removes all the files of its read snapshot. Returns their totals. */
+    Totals checkEmptying() {
+        SnapshotHistory.require(table, readSnapshot, true);
+        if (table.row.getLastRemoval() > readSnapshot && anyRemovedSince(_ -> true)) {
+            throw conflict("a file that it removes was removed");
+        }
+        Totals all = SnapshotHistory.snapshot(table, readSnapshot).getTotals();
+        removesData = all.getDataFiles() > 0;
+        checkLaterCommits();
+        return all;
+    }
+
     /** Call last. */
     void checkLaterCommits() {
         if (readSnapshot == table.head().getSnapshotId()) {
@@ -178,6 +191,14 @@ final class FileConflicts {
         if (!SnapshotHistory.isReadable(table, readSnapshot)) {
             throw conflict("files were removed, and that snapshot has expired,");
         }
+        if (anyRemovedSince(
+                entry -> blindlyDeleted.contains(ByteString.copyFrom(EntryKeys.partitionPrefix(entry.key()))))) {
+            throw conflict("a file that its position deletes may name was removed");
+        }
+    }
+
+    /** Whether the read snapshot has a file that passes the test, and that the head lacks. */
+    private boolean anyRemovedSince(Predicate<StoredEntry> test) {
         try (ChangeCursor removals = new ChangeCursor(
                 table,
                 ChangeScan.Direction.REMOVED,
@@ -185,12 +206,14 @@ final class FileConflicts {
                 table.head().getSnapshotId())) {
             for (ChangeCursor.Change removal = removals.next(); removal != null; removal = removals.next()) {
                 countLater(1);
-                if (removal.entry().addedSnapshot() <= readSnapshot
-                        && blindlyDeleted.contains(ByteString.copyFrom(
-                                EntryKeys.partitionPrefix(removal.entry().key())))) {
-                    throw conflict("a file that its position deletes may name was removed");
+                if (removal.entry().addedSnapshot() <= readSnapshot && test.test(removal.entry())) {
+                    return true;
                 }
             }
+            if (removals.pausedAt() != null) {
+                throw conflict("too much has changed");
+            }
+            return false;
         }
     }
 

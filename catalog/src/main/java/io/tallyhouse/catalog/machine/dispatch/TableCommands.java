@@ -123,7 +123,9 @@ final class TableCommands {
         if (land.getStage() != 0) {
             return StagedCommitRows.begin(table, land);
         }
-        CommitResult result = CommitApplier.whole(table, land.getHeader(), land.getChanges());
+        CommitResult result = land.getEmpties()
+                ? CommitApplier.emptying(table, land.getHeader())
+                : CommitApplier.whole(table, land.getHeader(), land.getChanges());
         if (land.getHeader().getCommit().getHoldsHead()) {
             Leases.hold(table, HoldRequest.getDefaultInstance());
             result = result.toBuilder()

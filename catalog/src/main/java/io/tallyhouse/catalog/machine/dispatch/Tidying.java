@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.machine.commit.EventIds;
 import io.tallyhouse.catalog.machine.commit.HeadRemovals;
 import io.tallyhouse.catalog.machine.commit.StagedCommitRows;
 import io.tallyhouse.catalog.machine.commit.TableNaming;
+import io.tallyhouse.catalog.machine.files.Emptyings;
 import io.tallyhouse.catalog.machine.files.Narrowing;
 import io.tallyhouse.catalog.machine.files.TableEdit;
 import io.tallyhouse.catalog.machine.files.Tail;
@@ -70,6 +71,8 @@ public final class Tidying {
             Narrowing.step(table, budget);
             table.paths.tidy(table, budget);
             EventIds.tidy(table, budget);
+            // Last, since it may take the whole budget for minutes.
+            Emptyings.mark(table, budget);
         }
         Sweeps.planLastSweep(table);
     }

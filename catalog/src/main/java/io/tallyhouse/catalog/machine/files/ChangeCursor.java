@@ -7,10 +7,9 @@ import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.replication.Rows;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Objects;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Walks the files that a range of snapshots added or removed, in order, wherever they are stored. */
@@ -18,6 +17,9 @@ public final class ChangeCursor implements AutoCloseable {
     /** @param position for a removal the snapshot that made it, and then the file's {@link EntryKeys#origin origin} */
     @SuppressWarnings("ArrayRecordComponent")
     public record Change(byte[] position, StoredEntry entry) {}
+
+    /** The index of an unmarked emptying also lists the chunks that had gone before it. */
+    private static final int MOST_FRUITLESS_CHUNKS = 512;
 
     private final TableView table;
     private final boolean added;
@@ -27,7 +29,8 @@ public final class ChangeCursor implements AutoCloseable {
     /** How far after a change's snapshot the index may list its chunk, or its run may lie. */
     private final long reach;
 
-    private final Rows.@Nullable Cursor index;
+    private final boolean hasIndex;
+    private final ChangeIndex index;
     private final Rows.@Nullable Cursor runs;
     private final Queue<Change> ahead =
             new PriorityQueue<>(Comparator.comparing(Change::position, Arrays::compareUnsigned));
@@ -36,6 +39,8 @@ public final class ChangeCursor implements AutoCloseable {
     private byte[] readThrough = new byte[Long.BYTES];
 
     private boolean openChunkIsRead;
+    private int fruitlessChunks;
+    private byte @Nullable [] pausedAt;
 
     /** @param from a position, or at least its snapshot */
     public ChangeCursor(TableView table, ChangeScan.Direction direction, byte[] from, long through) {
@@ -45,22 +50,29 @@ public final class ChangeCursor implements AutoCloseable {
         this.through = through;
         this.reach = added ? Math.max(Chunk.SPAN, Tail.SPAN) : 0;
         long first = Longs.fromByteArray(from);
-        RowKind kind = added ? RowKind.ADDITION : RowKind.REMOVAL;
-        index = table.openChunk.covers(first)
-                ? null
-                : table.scan(
-                        table.key(kind).add(from).bytes(),
-                        table.key(kind).addLong(through + reach).end());
+        hasIndex = !table.openChunk.covers(first);
+        index = added
+                ? ChangeIndex.ofAdditions(table, from, through + reach)
+                : ChangeIndex.ofRemovals(table, from, through);
         runs = table.row.getLastRun() < first ? null : Runs.scan(table, first, through + reach);
         if (added) {
             Tail.read(table, first, through).forEach(this::offer);
         }
     }
 
-    /** Null at the end. */
+    /** Null at the end, or once it has {@linkplain #pausedAt paused}. */
     public @Nullable Change next() {
-        for (; index != null && index.valid() && mayComeFirst(index); index.next()) {
-            readChunk(index);
+        for (Rows.Cursor row = hasIndex ? index.current() : null; row != null; row = index.current()) {
+            byte[] position = index.positionOf(row);
+            if (!mayComeFirst(position)) {
+                break;
+            }
+            if (mayPauseBefore(position)) {
+                pausedAt = new Key().add(readThrough).addByte(0).bytes();
+                return null;
+            }
+            readChunk(Longs.fromByteArray(position), row.value());
+            row.next();
         }
         for (; runs != null && runs.valid() && mayComeFirst(Runs.removedSnapshot(runs)); runs.next()) {
             Runs.at(table, runs).addedThrough(through).forEach(this::offer);
@@ -73,13 +85,28 @@ public final class ChangeCursor implements AutoCloseable {
         return ahead.poll();
     }
 
-    @Override
-    public void close() {
-        Stream.of(index, runs).filter(Objects::nonNull).forEach(Rows.Cursor::close);
+    /** If it has looked far enough for one request, the position to go on from. Only listings of removals pause. */
+    public byte @Nullable [] pausedAt() {
+        return pausedAt;
     }
 
-    private boolean mayComeFirst(Rows.Cursor indexed) {
-        if (Arrays.compareUnsigned(Key.tail(indexed.key(), Key.TABLE_PREFIX_BYTES), readThrough) <= 0) {
+    @Override
+    public void close() {
+        index.close();
+        if (runs != null) {
+            runs.close();
+        }
+    }
+
+    private boolean mayPauseBefore(byte[] indexed) {
+        return fruitlessChunks >= MOST_FRUITLESS_CHUNKS
+                && ahead.isEmpty()
+                && Arrays.compareUnsigned(indexed, readThrough) > 0
+                && (runs == null || !runs.valid());
+    }
+
+    private boolean mayComeFirst(byte[] indexed) {
+        if (Arrays.compareUnsigned(indexed, readThrough) <= 0) {
             return true;
         }
         Change first = ahead.peek();
@@ -93,10 +120,14 @@ public final class ChangeCursor implements AutoCloseable {
         return first == null || run - reach <= Longs.fromByteArray(first.position());
     }
 
-    private void readChunk(Rows.Cursor indexed) {
-        long snapshotId = Key.longAt(indexed.key(), Key.TABLE_PREFIX_BYTES);
-        Chunk chunk = table.chunks.require(indexed.value(), added ? RowKind.LIVE : RowKind.REMOVED);
-        (added ? chunk.entries() : chunk.removedBy(snapshotId)).forEach(this::offer);
+    private void readChunk(long snapshotId, byte[] chunkKey) {
+        Chunk chunk = table.chunks.require(chunkKey, added ? RowKind.LIVE : RowKind.REMOVED);
+        List<StoredEntry> changed = chunk.entries().stream()
+                .map(entry -> Emptyings.seen(table, entry))
+                .filter(entry -> added || entry.removedSnapshot() == snapshotId)
+                .toList();
+        changed.forEach(this::offer);
+        fruitlessChunks += changed.isEmpty() ? 1 : 0;
         readThrough = position(snapshotId, chunk.interleavedThrough());
     }
 

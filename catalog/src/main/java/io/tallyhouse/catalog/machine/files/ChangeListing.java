@@ -37,8 +37,9 @@ public final class ChangeListing {
                 page.addFiles(scan.getWithoutStatistics() ? EntrySketch.withoutStatistics(file) : file);
                 budget.take(file.size());
             }
-            if (change != null) {
-                page.setNextPageToken(ByteString.copyFrom(change.position()));
+            byte[] next = change == null ? changes.pausedAt() : change.position();
+            if (next != null) {
+                page.setNextPageToken(ByteString.copyFrom(next));
             }
         }
         return page.build();

@@ -33,7 +33,7 @@ public final class ChunkFinder {
         byte[] entryKey = object.getLiveEntry().toByteArray();
         Chunk chunk = entryKey.length == 0 ? null : holding(RowKind.LIVE, entryKey);
         StoredEntry entry = chunk == null ? null : chunk.find(entryKey);
-        return entry != null && entry.isLive() ? entry : null;
+        return entry != null && Emptyings.seen(table, entry).isLive() ? entry : null;
     }
 
     boolean holds(byte[] entryKey) {

@@ -75,10 +75,14 @@ public final class ChunkRows {
             Chunk chunk = Objects.requireNonNull(table.chunks.holding(RowKind.LIVE, entry.key()));
             byChunk.computeIfAbsent(chunk, _ -> new ArrayList<>()).add(entry);
         }
-        byChunk.forEach((chunk, entries) -> {
-            replace(table, chunk, chunk.marking(entries));
-            retire(table, chunk, entries);
-        });
+        byChunk.forEach((chunk, entries) -> mark(table, chunk, entries));
+        countRemoved(table, removed);
+    }
+
+    /** As {@link #remove}, for one chunk's files that have been counted already. */
+    static void mark(TableEdit table, Chunk chunk, List<StoredEntry> removed) {
+        replace(table, chunk, chunk.marking(removed));
+        retire(table, chunk, removed);
     }
 
     /**
@@ -119,10 +123,18 @@ public final class ChunkRows {
         table.put(additionKey(table, chunkKey), chunkKey);
     }
 
-    public static void countRemoved(TableEdit table, int files, long snapshotId) {
+    public static void countRemoved(TableEdit table, long files, long snapshotId) {
         table.row
                 .setRemovedFiles(table.row.getRemovedFiles() + files)
                 .setLastRemoval(Math.max(table.row.getLastRemoval(), snapshotId));
+    }
+
+    private static void countRemoved(TableEdit table, List<StoredEntry> entries) {
+        for (StoredEntry entry : entries) {
+            if (!entry.isLive()) {
+                countRemoved(table, 1, entry.removedSnapshot());
+            }
+        }
     }
 
     /** The drafts are in the order of their first files. */
@@ -165,17 +177,14 @@ public final class ChunkRows {
         table.put(rowKey(table, chunk), chunk.encode());
         index(table, chunk.key());
         retire(table, chunk, entries);
+        countRemoved(table, entries);
     }
 
     /** Queues the chunk for each snapshot that removes any of these entries. */
     private static void retire(TableEdit table, Chunk chunk, List<StoredEntry> entries) {
         long queued = 0;
         for (StoredEntry entry : entries) {
-            if (entry.isLive()) {
-                continue;
-            }
-            countRemoved(table, 1, entry.removedSnapshot());
-            if (entry.removedSnapshot() != queued) {
+            if (!entry.isLive() && entry.removedSnapshot() != queued) {
                 queued = entry.removedSnapshot();
                 table.put(removalKey(table, chunk, queued), chunk.key());
                 RetiredQueue.retireChunk(table, chunk.key(), queued);

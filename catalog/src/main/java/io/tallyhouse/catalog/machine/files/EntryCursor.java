@@ -40,7 +40,8 @@ public final class EntryCursor implements AutoCloseable {
     /** Null at the end. */
     @Nullable
     public StoredEntry entry() {
-        return first.current();
+        StoredEntry stored = first.current();
+        return stored == null ? null : Emptyings.seen(table, stored);
     }
 
     public void next() {

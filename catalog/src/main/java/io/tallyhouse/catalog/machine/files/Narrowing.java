@@ -37,6 +37,10 @@ public final class Narrowing {
     }
 
     public static void step(TableEdit table, StepBudget budget) {
+        if (Emptyings.areUnmarked(table)) {
+            table.tidySoon();
+            return;
+        }
         if (table.row.getBoundsStale()
                 && table.row.getNarrowingKey().isEmpty()
                 && table.now.logTimeMs() >= table.row.getNextNarrowingMs()) {
@@ -57,7 +61,15 @@ public final class Narrowing {
             sums.widen(table.require(table.key(RowKind.WIDE_STATISTICS), TableStatistics.parser())
                     .getColumnsList());
         }
-        return sums.shown();
+        // The counts still include the files whose chunks are unmarked.
+        return Emptyings.areUnmarked(table)
+                ? sums.shown().stream()
+                        .map(column -> column.toBuilder()
+                                .clearNullCount()
+                                .clearCountedFiles()
+                                .build())
+                        .toList()
+                : sums.shown();
     }
 
     private static void begin(TableEdit table) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.machine.files.Chunk;
 import io.tallyhouse.catalog.machine.files.ChunkRows;
 import io.tallyhouse.catalog.machine.files.ChunkWriter;
+import io.tallyhouse.catalog.machine.files.Emptyings;
 import io.tallyhouse.catalog.machine.files.StoredEntry;
 import io.tallyhouse.catalog.machine.files.TableEdit;
 import io.tallyhouse.catalog.machine.files.TableView;
@@ -28,6 +29,7 @@ public final class DroppedTables {
             budget.spend(tagged.size());
             enter(table, Tombstone.Phase.RETIRING_FILES);
         }
+        Emptyings.mark(table, budget);
         if (phase(table) == Tombstone.Phase.RETIRING_FILES && !budget.isSpent()) {
             retireFiles(table, budget);
         }

@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.machine.retention;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.machine.files.Emptyings;
 import io.tallyhouse.catalog.machine.files.EntryCursor;
 import io.tallyhouse.catalog.machine.files.EntryKeys;
 import io.tallyhouse.catalog.machine.files.EntrySketch;
@@ -65,7 +66,7 @@ public final class SnapshotFiles {
                 : List.of();
         try (EntryCursor cursor =
                 new EntryCursor(table, snapshotId, young, token.length == 0 ? token : Key.tail(token, Long.BYTES))) {
-            return fill(cursor, snapshotId, scan, choices);
+            return fill(cursor, snapshotId, Emptyings.emptiedThrough(table, snapshotId), scan, choices);
         }
     }
 
@@ -76,7 +77,8 @@ public final class SnapshotFiles {
                 : Optional.empty();
     }
 
-    private static EncodedFilePage fill(EntryCursor cursor, long snapshotId, FileScan scan, List<FileChoice> choices) {
+    private static EncodedFilePage fill(
+            EntryCursor cursor, long snapshotId, long emptiedThrough, FileScan scan, List<FileChoice> choices) {
         PageBudget budget = new PageBudget(
                 scan.getLimit(),
                 choices.stream().mapToInt(FileChoice::cost).max().orElse(1));
@@ -92,6 +94,8 @@ public final class SnapshotFiles {
             long added = entry.addedSnapshot();
             if (skipTo == null && added > snapshotId) {
                 skipTo = Key.after(partition);
+            } else if (skipTo == null && added <= emptiedThrough) {
+                skipTo = new Key().add(partition).addLong(emptiedThrough).end();
             } else if (skipTo == null && added <= addedAfter(scan) && EntryKeys.group(partition) == EntryKeys.DATA) {
                 skipTo = new Key().add(partition).addLong(addedAfter(scan)).end();
             }

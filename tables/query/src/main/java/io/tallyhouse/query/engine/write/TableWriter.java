@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID queryId, SqlTransaction transaction) {
     public static final int MAX_REMOVED_FILES = 100_000;
 
+    /** The table's writers wait for most of a second while a commit that names so many lands. */
+    private static final int MOST_EMPTIED_BY_NAME = 10_000;
+
     private static final int MAX_NEW_DELETE_FILES = 10_000;
 
     /** Half of what a scan can read. */
@@ -56,14 +59,15 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
 
     /** Delete files too. */
     private static List<String> allFiles(PinnedTable table) {
-        List<String> locations = firstFiles(table);
+        List<String> locations = firstFiles(table, MAX_REMOVED_FILES);
         requireRemovable(locations.size());
         return locations;
     }
 
-    private static List<String> firstFiles(PinnedTable table) {
+    /** One more than {@code most}, if the table has that many. */
+    private static List<String> firstFiles(PinnedTable table, int most) {
         return Streams.stream(table.files(Expressions.alwaysTrue()))
-                .limit(MAX_REMOVED_FILES + 1)
+                .limit(most + 1L)
                 .map(listed -> listed.file().location())
                 .toList();
     }
@@ -96,12 +100,10 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
     }
 
     public Supplier<Change> empty(PinnedTable table, long rows) {
-        List<String> files = firstFiles(table);
-        if (files.size() > MAX_REMOVED_FILES && !transaction.isOpen()) {
+        if (!transaction.isOpen() && firstFiles(table, MOST_EMPTIED_BY_NAME).size() > MOST_EMPTIED_BY_NAME) {
             return removePartitions(table, "true", rows);
         }
-        requireRemovable(files.size());
-        return edit(table, Optional.empty(), table.schema(), List.of(), files, rows);
+        return edit(table, Optional.empty(), table.schema(), List.of(), allFiles(table), rows);
     }
 
     /** The catalog finds the files, so there may be any number. */
