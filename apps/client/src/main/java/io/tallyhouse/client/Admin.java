@@ -210,34 +210,34 @@ public final class Admin {
 
     /** This and the other changes return once they are decided; {@link #cluster} shows how far they have come. */
     public void addNode(NewNode node) {
-        rest.send("POST", NODES, node, Resend.REPEATABLE);
+        rest.send("POST", NODES, node, Resend.WITH_KEY);
     }
 
     public void drainNode(String id) {
-        rest.send("POST", NODES.to(id, "drain"), null, Resend.REPEATABLE);
+        rest.send("POST", NODES.to(id, "drain"), null, Resend.WITH_KEY);
     }
 
     /** Until {@link #resumeNode}, what the node holds is not rebuilt elsewhere, however long it is silent. */
     public void holdNode(String id) {
-        rest.send("POST", NODES.to(id, "hold"), null, Resend.REPEATABLE);
+        rest.send("POST", NODES.to(id, "hold"), null, Resend.WITH_KEY);
     }
 
     public void resumeNode(String id) {
-        rest.send("POST", NODES.to(id, "resume"), null, Resend.REPEATABLE);
+        rest.send("POST", NODES.to(id, "resume"), null, Resend.WITH_KEY);
     }
 
     /** Its worker then takes only the queries of tenants that have this pool. */
     public void reserveNode(String id, String pool) {
-        rest.send("PUT", NODES.to(id, "pool"), Map.of("pool", pool), Resend.REPEATABLE);
+        rest.send("PUT", NODES.to(id, "pool"), Map.of("pool", pool), Resend.WITH_KEY);
     }
 
     public void releaseNode(String id) {
-        rest.send("DELETE", NODES.to(id, "pool"), null, Resend.REPEATABLE);
+        rest.send("DELETE", NODES.to(id, "pool"), null, Resend.WITH_KEY);
     }
 
     /** Drains it first. Its id cannot be used again. */
     public void removeNode(String id) {
-        rest.send("DELETE", NODES.to(id), null, Resend.REPEATABLE);
+        rest.send("DELETE", NODES.to(id), null, Resend.WITH_KEY);
     }
 
     /** Promises that the node's disk is no old copy. If it is one, acknowledged writes can be lost. */
@@ -315,14 +315,14 @@ public final class Admin {
 
     /** Begins to divide the shard's tables with a new one, unless that is under way. Returns the new shard. */
     public int splitShard(int shard) {
-        return rest.send("POST", ADMIN.to("shards", Integer.toString(shard), "split"), null, Resend.REPEATABLE)
+        return rest.send("POST", ADMIN.to("shards", Integer.toString(shard), "split"), null, Resend.WITH_KEY)
                 .path("new-shard")
                 .asInt();
     }
 
     /** Adds shards until there are this many. */
     public void setShardCount(int count) {
-        rest.send("PUT", ADMIN.to("shards"), Map.of("count", count), Resend.REPEATABLE);
+        rest.send("PUT", ADMIN.to("shards"), Map.of("count", count), Resend.WITH_KEY);
     }
 
     /** Audits the catalog against the store while it serves, reporting each problem when it is found. */

@@ -6,6 +6,7 @@ import io.tallyhouse.membership.ClusterUpgrade;
 import io.tallyhouse.membership.UpgradeReport;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.upgrade.Level;
 import java.time.Instant;
 import java.util.List;
@@ -23,6 +24,11 @@ final class FixedMembership implements ClusterAdmin, ClusterUpgrade {
     public UpgradeReport finish() {
         refuse();
         return status();
+    }
+
+    @Override
+    public ClusterAdmin keyedBy(Optional<RequestKey> request) {
+        return this;
     }
 
     @Override

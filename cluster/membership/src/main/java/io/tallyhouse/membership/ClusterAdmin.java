@@ -1,6 +1,7 @@
 package io.tallyhouse.membership;
 
 import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.catalog.RequestKey;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,9 @@ import java.util.Optional;
 
 /** An operator's changes. Each returns once it is in the map, is carried out in the background, and can be repeated. */
 public interface ClusterAdmin {
+    /** For one change to the map. Another copy of it, however late, then changes nothing and gets the same answer. */
+    ClusterAdmin keyedBy(Optional<RequestKey> request);
+
     /** Makes the node a member. It is given its share once it runs, and all of {@code replaces}' if that is given. */
     void add(ClusterNode node, Optional<String> replaces);
 

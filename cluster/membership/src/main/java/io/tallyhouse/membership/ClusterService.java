@@ -191,7 +191,8 @@ public final class ClusterService implements Cluster, Gate, AutoCloseable {
     }
 
     public ClusterAdmin admin() {
-        return new Membership(root, conditions, new ClusterRebuilder(keeper, survey.replicas(), this::localParts));
+        return new Membership(
+                root, conditions, new ClusterRebuilder(keeper, survey.replicas(), this::localParts), Optional.empty());
     }
 
     /** Asks every group's leader at once, and blocks until each has answered or timed out. */

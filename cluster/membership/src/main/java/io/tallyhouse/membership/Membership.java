@@ -6,6 +6,7 @@ import io.tallyhouse.membership.root.Root;
 import io.tallyhouse.membership.root.Topology;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.ShardSplit;
 import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.model.upgrade.Gate;
@@ -17,9 +18,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 
 /** Checks an operator's changes against the latest map, and commits them. */
-record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) implements ClusterAdmin {
+record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder, Optional<RequestKey> key)
+        implements ClusterAdmin {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     @Override
@@ -27,7 +31,7 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
         if (replaces.equals(Optional.of(node.id()))) {
             throw Failure.INVALID.because("a node cannot replace itself; to replace its disk, just start it");
         }
-        root.change(before -> {
+        change(before -> {
             String pool = replaces.flatMap(before::node)
                     .filter(_ -> node.roles().contains(Role.WORKER))
                     .map(ClusterNode::pool)
@@ -40,12 +44,12 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
 
     @Override
     public void setState(String node, ClusterNode.State state) {
-        root.change(before -> inState(before, node, state));
+        change(before -> inState(before, node, state));
     }
 
     @Override
     public void setPool(String node, String pool) {
-        root.change(before -> {
+        change(before -> {
             before.level().require(Change.POOLS);
             if (!member(before, node).roles().contains(Role.WORKER)) {
                 throw Failure.INVALID.because("node %s is no worker".formatted(node));
@@ -56,19 +60,23 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
 
     @Override
     public void setShardCount(int count) {
-        root.change(before -> withShards(before, count, conditions));
+        change(before -> withShards(before, count, conditions));
     }
 
     @Override
     public int splitShard(int shard) {
-        root.change(before -> withSplit(before, shard, conditions));
-        return root.keeper()
-                .topology()
-                .splits()
-                .from(shard)
-                .mapToInt(ShardSplit::getChild)
-                .max()
-                .orElseThrow();
+        return change(
+                before -> withSplit(before, shard, conditions),
+                after -> after.splits()
+                        .from(shard)
+                        .mapToInt(ShardSplit::getChild)
+                        .max()
+                        .orElseThrow());
+    }
+
+    @Override
+    public ClusterAdmin keyedBy(Optional<RequestKey> request) {
+        return new Membership(root, conditions, rebuilder, request);
     }
 
     @Override
@@ -84,6 +92,18 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
     @Override
     public List<RebuildPlan> rebuild(Map<String, Instant> accepted, boolean resume) {
         return rebuilder.rebuild(accepted, resume);
+    }
+
+    private void change(UnaryOperator<Topology> edit) {
+        var _ = change(edit, _ -> 0);
+    }
+
+    private int change(UnaryOperator<Topology> edit, ToIntFunction<Topology> answer) {
+        if (key.isPresent() && root.latest().level().has(Change.KEYED_MAP_CHANGES)) {
+            return root.changeOnce(key.get(), edit, answer);
+        }
+        root.change(edit);
+        return answer.applyAsInt(root.keeper().topology());
     }
 
     static Topology withSplit(Topology before, int shard, Conditions conditions) {

@@ -17,6 +17,8 @@ import io.tallyhouse.membership.wire.ClusterCall;
 import io.tallyhouse.membership.wire.StoredMap;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.ShardSplit;
 import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.runtime.DiskMark;
@@ -41,6 +43,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -459,6 +462,41 @@ class ClusterServiceTest {
         }
 
         assertThat(clusters.get("n1").identity()).isEqualTo(real);
+    }
+
+    @Test
+    void aLateCopyOfAKeyedChangeUndoesNothingAndGetsTheFirstAnswer() throws Exception {
+        configured = TestMembers.numbered(1, 7000);
+        shards = 1;
+        start("n1");
+        awaitEstablished();
+        ClusterService cluster = clusters.get("n1");
+        Function<String, ClusterAdmin> keyed = key -> cluster.admin()
+                .keyedBy(Optional.of(RequestKey.newBuilder().setKey(key).build()));
+        Runnable refused = () -> keyed.apply("refused").setState("w", ClusterNode.State.DRAINING);
+        assertThatThrownBy(refused::run).hasMessageContaining("no node w");
+        addWorker("n1", "w");
+        keyed.apply("idle").setState("w", ClusterNode.State.ACTIVE);
+        keyed.apply("drain").setState("w", ClusterNode.State.DRAINING);
+        cluster.admin().setState("w", ClusterNode.State.ACTIVE);
+        cluster.admin().setState("w", ClusterNode.State.HELD);
+        assertThat(keyed.apply("split").splitShard(1)).isEqualTo(2);
+        cluster.splitting().record(cluster.splits().all().getFirst(), ShardSplit.Stage.DONE);
+
+        assertThatThrownBy(refused::run).hasMessageContaining("no node w");
+        keyed.apply("idle").setState("w", ClusterNode.State.ACTIVE);
+        keyed.apply("drain").setState("w", ClusterNode.State.DRAINING);
+        assertThat(keyed.apply("split").splitShard(1)).isEqualTo(2);
+
+        assertThat(cluster.latestMap().node("w").orElseThrow().state()).isEqualTo(ClusterNode.State.HELD);
+        assertThat(cluster.splits().all()).hasSize(1);
+        assertThatThrownBy(() -> cluster.admin()
+                        .keyedBy(Optional.of(RequestKey.newBuilder()
+                                .setKey("split")
+                                .setFingerprint(1)
+                                .build()))
+                        .setShardCount(3))
+                .hasMessageContaining("a different request");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.catalog.protocol.NameRules;
 import io.tallyhouse.gateway.http.Handler;
@@ -40,21 +41,26 @@ public record MembershipRoutes(ClusterAdmin admin, BiFunction<String, Map<String
         routes.operator(POST, NODE + "/hold", setting(ClusterNode.State.HELD));
         routes.operator(POST, NODE + "/resume", setting(ClusterNode.State.ACTIVE));
         routes.operator(PUT, NODE + "/pool", done(this::reserve));
-        routes.operator(DELETE, NODE + "/pool", done(request -> admin.setPool(request.path("node"), "")));
+        routes.operator(
+                DELETE,
+                NODE + "/pool",
+                done(request -> once(request, "release", request.path("node")).setPool(request.path("node"), "")));
         routes.operator(DELETE, NODE, setting(ClusterNode.State.LEAVING));
         routes.operator(POST, NODE + "/vouch", done(request -> admin.vouch(request.path("node"))));
         routes.operator(
                 PUT,
                 "/admin/v1/shards",
-                done(request -> admin.setShardCount(
-                        new Fields(request.json()).allowing(Set.of("count")).id("count"))));
+                done(request -> once(request, "count", "")
+                        .setShardCount(new Fields(request.json())
+                                .allowing(Set.of("count"))
+                                .id("count"))));
         routes.operator(POST, "/admin/v1/shards/{shard}/split", this::split);
     }
 
     private void reserve(Request request) {
         String pool = new Fields(request.json()).allowing(Set.of("pool")).text("pool");
         NameRules.checkShortName("a pool's", pool);
-        admin.setPool(request.path("node"), pool);
+        once(request, "reserve", request.path("node")).setPool(request.path("node"), pool);
     }
 
     private Response split(Request request) {
@@ -62,7 +68,8 @@ public record MembershipRoutes(ClusterAdmin admin, BiFunction<String, Map<String
         if (shard == null) {
             throw Failure.INVALID.because("a shard is given by its number");
         }
-        return Response.json(Json.object().put("new-shard", admin.splitShard(shard)));
+        return Response.json(
+                Json.object().put("new-shard", once(request, "split", shard).splitShard(shard)));
     }
 
     private void add(Request request) {
@@ -74,11 +81,22 @@ public record MembershipRoutes(ClusterAdmin admin, BiFunction<String, Map<String
             fields.put("roles", String.join(",", body.texts("roles")));
         }
         String id = body.text("id");
-        admin.add(Request.validated("node", () -> parser.apply(id, fields)), body.optionalText("replaces"));
+        once(request, "add", id)
+                .add(Request.validated("node", () -> parser.apply(id, fields)), body.optionalText("replaces"));
     }
 
     private Handler setting(ClusterNode.State state) {
-        return done(request -> admin.setState(request.path("node"), state));
+        return done(request -> once(request, state, request.path("node")).setState(request.path("node"), state));
+    }
+
+    /** A key's own fingerprint covers only the body, which most of these requests lack. */
+    private ClusterAdmin once(Request request, Object change, Object subject) {
+        return admin.keyedBy(request.requestKey()
+                .map(key -> key.toBuilder()
+                        .setFingerprint(Hashing.farmHashFingerprint64()
+                                .hashUnencodedChars(key.getFingerprint() + " " + change + " " + subject)
+                                .asLong())
+                        .build()));
     }
 
     private static Handler done(Consumer<Request> change) {

@@ -59,6 +59,11 @@ public enum Change {
     FENCE_BY_SURE_TIME(Level.SEVEN, "a sweep that names the time which its worker is sure of"),
     LIGHT_POLLS(Level.SEVEN, "asking after an open query without its statement"),
     EMPTYING_AT_ONCE(Level.SEVEN, "emptying a table in one command"),
+    KEYED_MAP_CHANGES(Level.SEVEN, "remembering the request keys of changes to nodes and shards"),
+    DATED_HANDOVERS(Level.SEVEN, "a handover telling when the parent was last rebuilt"),
+    PACED_SPLITS(Level.SEVEN, "slowing the writers that outrun a split"),
+    DELETES_AWAIT_CHECKPOINTS(Level.SEVEN, "holding deletes back while a backup takes its checkpoints"),
+    RECOUNTED_SIZES(Level.SEVEN, "counting tenants' sizes again after a rebuild"),
     ;
 
     private final Level level;

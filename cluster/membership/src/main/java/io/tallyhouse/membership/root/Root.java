@@ -2,12 +2,17 @@ package io.tallyhouse.membership.root;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.membership.Gossip;
+import io.tallyhouse.membership.wire.KeptAnswer;
+import io.tallyhouse.membership.wire.KeyedChange;
 import io.tallyhouse.membership.wire.MapQuery;
 import io.tallyhouse.membership.wire.RootCommand;
 import io.tallyhouse.membership.wire.StoredMap;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.replication.Groups;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 
 /** Reads and changes the map in the root group, from any node. Calls block. */
@@ -44,6 +49,60 @@ public record Root(Groups groups, MapKeeper keeper, Gossip gossip) {
             }
         }
         throw Failure.UNAVAILABLE.because("other changes to the cluster kept overtaking this one");
+    }
+
+    /**
+     * The same, once for a key. A copy of the request that comes later gets the first answer or refusal.
+     *
+     * @param answer is taken from the edited map
+     */
+    public int changeOnce(RequestKey key, UnaryOperator<Topology> edit, ToIntFunction<Topology> answer) {
+        Topology before = latest();
+        for (int race = 0; race < MAX_RACES; race++) {
+            KeyedChange.Builder change = KeyedChange.newBuilder().setBasis(before.version());
+            change.getAnswerBuilder().setKey(key.getKey()).setFingerprint(key.getFingerprint());
+            try {
+                Topology edited = edit.apply(before);
+                change.getAnswerBuilder().setNumber(answer.applyAsInt(edited));
+                if (!edited.equals(before)) {
+                    change.setReplace(StoredMaps.toStored(edited.asNextVersion()));
+                }
+            } catch (RequestException refusal) {
+                if (!refusal.failure().isKept()) {
+                    throw refusal;
+                }
+                change.getAnswerBuilder()
+                        .setFailure(refusal.failure().name())
+                        .setMessage(String.valueOf(refusal.getMessage()));
+            }
+            before = propose(RootCommand.newBuilder().setKeyed(change));
+            KeptAnswer first = answerFor(key);
+            if (!first.getKey().isEmpty()) {
+                return repeat(first, key);
+            }
+        }
+        throw Failure.UNAVAILABLE.because("other changes to the cluster kept overtaking this one");
+    }
+
+    private KeptAnswer answerFor(RequestKey key) {
+        ByteString query =
+                MapQuery.newBuilder().setRequestKey(key.getKey()).build().toByteString();
+        try {
+            return StoredMaps.parse(KeptAnswer.parser(), Futures.await(groups.query(Groups.ROOT, query)));
+        } catch (RequestException failure) {
+            throw Failure.UNKNOWN.because(
+                    "the change was sent, but the root group has not said what became of it", failure);
+        }
+    }
+
+    private static int repeat(KeptAnswer first, RequestKey key) {
+        if (first.getFingerprint() != key.getFingerprint()) {
+            throw Failure.INVALID.because("key '%s' was already used for a different request".formatted(key.getKey()));
+        }
+        if (!first.getFailure().isEmpty()) {
+            throw Failure.valueOf(first.getFailure()).because(first.getMessage());
+        }
+        return first.getNumber();
     }
 
     /** False if the version that was edited is no longer the latest. */

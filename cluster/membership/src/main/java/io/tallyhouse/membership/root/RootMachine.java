@@ -1,6 +1,9 @@
 package io.tallyhouse.membership.root;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.membership.wire.KeptAnswer;
+import io.tallyhouse.membership.wire.KeptAnswers;
+import io.tallyhouse.membership.wire.KeyedChange;
 import io.tallyhouse.membership.wire.MapQuery;
 import io.tallyhouse.membership.wire.RootCommand;
 import io.tallyhouse.membership.wire.StoredMap;
@@ -10,11 +13,15 @@ import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /** The root group's state machine: one map, changed by compare-and-swap. A command is answered with the resulting map. */
 public final class RootMachine implements StateMachine {
     private static final byte[] MAP_KEY = {'m'};
     private static final byte[] FLOOR_KEY = {'f'};
+    private static final byte[] ANSWERS_KEY = {'a'};
+    private static final int KEPT_ANSWERS = 1_000;
 
     @Override
     public ByteString apply(ByteString bytes, LogPosition position, WritableRows rows) {
@@ -27,6 +34,7 @@ public final class RootMachine implements StateMachine {
                         : map;
             case NEWEST -> map.getAwaitsNewest() ? resumed(map, command.getNewest(), rows) : map;
             case LOST -> isLaterMapOfTheCluster(command.getLost(), map) ? resumed(map, command.getLost(), rows) : map;
+            case KEYED -> applyKeyed(command.getKeyed(), map, rows);
             // Skipping a newer release's command would let the replicas drift apart.
             case COMMAND_NOT_SET -> throw new IllegalStateException("unknown root command");
         };
@@ -43,6 +51,37 @@ public final class RootMachine implements StateMachine {
         rows.put(
                 MAP_KEY.clone(),
                 read(rows).toBuilder().setAwaitsNewest(true).build().toByteArray());
+    }
+
+    private static StoredMap applyKeyed(KeyedChange change, StoredMap map, WritableRows rows) {
+        if (map.getAwaitsNewest()
+                || map.getVersion() != change.getBasis()
+                || answerFor(change.getAnswer().getKey(), rows).isPresent()) {
+            return map;
+        }
+        List<KeptAnswer> earlier = answers(rows);
+        rows.put(
+                ANSWERS_KEY.clone(),
+                KeptAnswers.newBuilder()
+                        .addAllAnswers(earlier.subList(earlier.size() < KEPT_ANSWERS ? 0 : 1, earlier.size()))
+                        .addAnswers(change.getAnswer())
+                        .build()
+                        .toByteArray());
+        return change.hasReplace() ? change.getReplace() : map;
+    }
+
+    private static Optional<KeptAnswer> answerFor(String key, Rows rows) {
+        return answers(rows).stream()
+                .filter(answer -> answer.getKey().equals(key))
+                .findAny();
+    }
+
+    private static List<KeptAnswer> answers(Rows rows) {
+        byte[] row = rows.get(ANSWERS_KEY);
+        return row == null
+                ? List.of()
+                : StoredMaps.parse(KeptAnswers.parser(), ByteString.copyFrom(row))
+                        .getAnswersList();
     }
 
     private static boolean isLaterMapOfTheCluster(StoredMap offered, StoredMap own) {
@@ -63,10 +102,14 @@ public final class RootMachine implements StateMachine {
 
     @Override
     public ByteString query(ByteString query, LogPosition position, Rows rows) {
+        MapQuery asked = StoredMaps.parse(MapQuery.parser(), query);
+        if (!asked.getRequestKey().isEmpty()) {
+            return answerFor(asked.getRequestKey(), rows)
+                    .map(KeptAnswer::toByteString)
+                    .orElse(ByteString.EMPTY);
+        }
         StoredMap map = read(rows);
-        return map.getAwaitsNewest()
-                        || map.getVersion()
-                                != StoredMaps.parse(MapQuery.parser(), query).getKnownVersion()
+        return map.getAwaitsNewest() || map.getVersion() != asked.getKnownVersion()
                 ? map.toByteString()
                 : ByteString.EMPTY;
     }
