@@ -1,5 +1,7 @@
 package io.tallyhouse.backup.repository;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.store.bucket.BucketAddress;
 import java.io.IOException;
@@ -8,12 +10,15 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -30,7 +35,16 @@ public final class BucketStorage implements FileStorage {
 
     private static final long SLOW_BYTES_PER_SECOND = 1 << 20;
 
+    private static final Duration THROTTLING_PATIENCE = Duration.ofMinutes(5);
+    /** The command copies what a node gives up on. */
+    private static final Duration NODES_THROTTLING_PATIENCE = Duration.ofSeconds(30);
+
+    private static final Set<Integer> PASSING_STATUSES = Set.of(429, 500, 502, 503, 504);
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(250);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
+
     private final Duration firstLimit;
+    private final Duration patience;
     private final S3Client s3;
     private final String bucket;
     private final String prefix;
@@ -42,6 +56,7 @@ public final class BucketStorage implements FileStorage {
 
     BucketStorage(String location, Optional<URI> endpoint, Optional<String> region, Duration firstLimit) {
         this.firstLimit = firstLimit;
+        patience = THROTTLING_PATIENCE;
         BucketAddress address = addressOf(location);
         bucket = address.bucket();
         prefix = address.prefix();
@@ -55,6 +70,7 @@ public final class BucketStorage implements FileStorage {
 
     private BucketStorage(BucketStorage sharing, BucketAddress address) {
         firstLimit = sharing.firstLimit;
+        patience = NODES_THROTTLING_PATIENCE;
         s3 = sharing.s3;
         bucket = address.bucket();
         prefix = address.prefix();
@@ -182,6 +198,10 @@ public final class BucketStorage implements FileStorage {
         s3.close();
     }
 
+    private static boolean mayPass(SdkException problem) {
+        return problem instanceof SdkServiceException answer && PASSING_STATUSES.contains(answer.statusCode());
+    }
+
     private static String range(long offset, int length) {
         return "bytes=" + offset + "-" + (offset + length - 1);
     }
@@ -198,13 +218,21 @@ public final class BucketStorage implements FileStorage {
     /** Every request here is safe to repeat. The limit covers the SDK's own retries too. */
     private <T> T call(String verb, String name, long bytes, Function<AwsRequestOverrideConfiguration, T> request) {
         Duration limit = firstLimit.plusSeconds(bytes / SLOW_BYTES_PER_SECOND);
-        for (int tries = 1; ; tries++, limit = limit.multipliedBy(2)) {
+        Stopwatch waited = Stopwatch.createStarted();
+        int timeouts = 0;
+        for (Duration pause = FIRST_PAUSE; ; pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE)) {
             try {
                 return request.apply(AwsRequestOverrideConfiguration.builder()
                         .apiCallTimeout(limit)
                         .build());
             } catch (SdkException problem) {
-                if (!(problem instanceof ApiCallTimeoutException) || tries == TRIES) {
+                if (problem instanceof ApiCallTimeoutException && ++timeouts < TRIES) {
+                    limit = limit.multipliedBy(2);
+                } else if (mayPass(problem)
+                        && waited.elapsed().compareTo(patience) < 0
+                        && !Thread.currentThread().isInterrupted()) {
+                    LockSupport.parkNanos(pause.toNanos());
+                } else {
                     throw new UncheckedIOException(new IOException(
                             "cannot %s %s%s: %s".formatted(verb, location(), name, problem.getMessage()), problem));
                 }

@@ -90,6 +90,22 @@ class BucketStorageTest {
     }
 
     @Test
+    void anUploadOutlastsMoreThrottlingThanTheSdkWaitsFor() throws IOException {
+        AtomicLong requests = new AtomicLong();
+        URI endpoint = listen(exchange -> {
+            try (exchange) {
+                ByteStreams.exhaust(exchange.getRequestBody());
+                exchange.sendResponseHeaders(requests.incrementAndGet() <= 5 ? 503 : 200, -1);
+            }
+        });
+        storage = new BucketStorage("s3://bucket/place", Optional.of(endpoint), Optional.empty());
+
+        storage.put("part", new byte[1]);
+
+        assertThat(requests).hasValueGreaterThan(5);
+    }
+
+    @Test
     void anUploadHasTheChecksumThatObjectLockAsksFor() throws IOException {
         CompletableFuture<String> checksum = new CompletableFuture<>();
         URI endpoint = listen(exchange -> {

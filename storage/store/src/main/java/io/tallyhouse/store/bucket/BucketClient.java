@@ -99,6 +99,10 @@ public final class BucketClient implements Closeable {
     private final RateLimiter warnings = RateLimiter.create(WARNINGS_PER_SECOND);
     private final Cache<CopyName, Read> damagedRanges =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_DAMAGES).build();
+    private final Cache<CopyName, Long> throttledSince = CacheBuilder.newBuilder()
+            .maximumSize(REMEMBERED_DAMAGES)
+            .expireAfterAccess(Duration.ofMinutes(5))
+            .build();
     /** Halved whenever both attempts at a request run out of time, so that a slow link still gets its uploads through. */
     private final AtomicLong slowBytesPerSecond;
 
@@ -383,6 +387,11 @@ public final class BucketClient implements Closeable {
     /** Where this node's reads have last met damage in each copy, or failed for all their time. */
     Map<CopyName, Read> damagedRanges() {
         return damagedRanges.asMap();
+    }
+
+    /** When the checks of each copy began to fail, in nanoseconds. */
+    Map<CopyName, Long> throttledSince() {
+        return throttledSince.asMap();
     }
 
     RequestException damage(CopyName name) {

@@ -2,6 +2,7 @@ package io.tallyhouse.store.bucket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.io.BaseEncoding;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -19,6 +20,8 @@ import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 
 /** A bare socket stands for the proxies and hung servers that do what a sound S3 server does not. */
@@ -112,6 +116,29 @@ class BucketClientTest {
                     .withThrowableThat()
                     .havingRootCause()
                     .withMessageContaining("too slowly");
+        }
+    }
+
+    @Test
+    void anOutageOfTheTokenServiceIsNoWrongSetting(@TempDir Path directory) throws IOException {
+        Map<String, String> role = Map.of(
+                "aws.endpointUrlSts",
+                "http://127.0.0.1:" + server.getLocalPort(),
+                "aws.roleArn",
+                "arn:aws:iam::123456789012:role/node",
+                "aws.webIdentityTokenFile",
+                Files.writeString(directory.resolve("token"), "token").toString());
+        System.clearProperty("aws.accessKeyId");
+        System.clearProperty(LoopbackBucket.SECRET);
+        role.forEach(System::setProperty);
+        try {
+            connect(
+                    Duration.ofMinutes(1),
+                    reply -> reply.print("HTTP/1.1 503 Unavailable\r\nContent-Length: 0\r\n\r\n"));
+
+            assertThatCode(new BucketCheck(client, false)::atStart).doesNotThrowAnyException();
+        } finally {
+            role.keySet().forEach(System::clearProperty);
         }
     }
 

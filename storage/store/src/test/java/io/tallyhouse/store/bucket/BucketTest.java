@@ -5,9 +5,11 @@ import static io.tallyhouse.store.StoreCluster.assertFails;
 import static io.tallyhouse.store.StoreCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.Uploader;
@@ -15,6 +17,7 @@ import io.tallyhouse.store.bucket.LoopbackBucket.Blob;
 import io.tallyhouse.store.bucket.LoopbackBucket.Step;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -150,14 +153,30 @@ class BucketTest extends BucketCase {
         eventually(() -> assertThatThrownBy(() -> cluster.read(CLIENT, object)).hasMessageContaining("for now"));
         assertThatThrownBy(() -> store().findIntact(List.of("k"))).hasMessageContaining("for now");
 
-        bucket.refuse((step, request) -> step == Step.GET && request.contains(copy));
+        bucket.refuse((step, request) -> step == Step.GET && request.contains(copy), LoopbackBucket::internalError);
         assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.empty());
-        bucket.refuse((_, request) -> request.contains(copy));
+        bucket.refuse((_, request) -> request.contains(copy), LoopbackBucket::internalError);
         assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.empty());
 
         AtomicInteger refusals = new AtomicInteger(4);
         bucket.refuse((_, request) -> request.contains(copy) && refusals.getAndDecrement() > 0);
         assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.of(object));
+    }
+
+    @Test
+    void aThrottledCopyCountsAsDamagedOnlyAfterALongTime() {
+        cluster.startAll();
+        put("k", JUST_LARGE);
+        awaitMoved(1);
+        String copy = bucket.copies().getFirst();
+        cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 300);
+
+        bucket.refuse((_, request) -> request.contains(copy));
+
+        assertThatThrownBy(() -> store().findIntact(List.of("k"))).isInstanceOf(RequestException.class);
+        await().atMost(Duration.ofMinutes(2))
+                .ignoreExceptions()
+                .until(() -> store().findIntact(List.of("k")).getFirst().isEmpty());
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.gaul.s3proxy.S3Proxy;
 import org.gaul.s3proxy.auth.AuthenticationType;
 import org.gaul.s3proxy.blobstore.BlobStore;
@@ -54,6 +55,7 @@ public final class LoopbackBucket implements AutoCloseable {
     private final BlobStore store = new TransientNio2BlobStore();
     private volatile Consumer<Step> beforeStep = _ -> {};
     private volatile BiPredicate<Step, String> refused = (_, _) -> false;
+    private volatile Supplier<RuntimeException> refusal = LoopbackBucket::slowDown;
     private S3Proxy server;
     private int port;
 
@@ -74,14 +76,27 @@ public final class LoopbackBucket implements AutoCloseable {
 
     /** The test gets each request's step, and a text that holds its object's key. */
     public void refuse(BiPredicate<Step, String> test) {
+        refuse(test, LoopbackBucket::slowDown);
+    }
+
+    void refuse(BiPredicate<Step, String> test, Supplier<RuntimeException> error) {
+        refusal = error;
         refused = test;
     }
 
+    static RuntimeException internalError() {
+        return error(500, "InternalError");
+    }
+
     public static RuntimeException slowDown() {
+        return error(503, "SlowDown");
+    }
+
+    private static RuntimeException error(int status, String code) {
         return S3Exception.builder()
-                .statusCode(503)
+                .statusCode(status)
                 .awsErrorDetails(AwsErrorDetails.builder()
-                        .errorCode("SlowDown")
+                        .errorCode(code)
                         .errorMessage("by the test")
                         .build())
                 .build();
@@ -167,7 +182,7 @@ public final class LoopbackBucket implements AutoCloseable {
     private Object serve(Method method, Object[] arguments) throws Throwable {
         for (Step step : Step.values()) {
             if (method.getName().startsWith(step.method) && refused.test(step, Arrays.toString(arguments))) {
-                throw slowDown();
+                throw refusal.get();
             }
             if (method.getName().startsWith(step.method)
                     && !Arrays.toString(arguments).matches("(?s).*/(in-use|probe|owners/).*")) {
