@@ -18,6 +18,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.upgrade.Level;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -106,7 +107,10 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
 
     /** An earlier node would pass over the batches of a commit, and leave the table empty. */
     private void requireThisRelease() {
-        if (cluster.describe().getRules() < CommandRules.RELEASE_0_5) {
+        int rules = cluster.describe().getRules();
+        // A copy leaves out what level 6 has added to files, but not what later levels have.
+        backup.requireReadableBy(Math.max(rules, Level.SIX.rules()));
+        if (rules < CommandRules.RELEASE_0_5) {
             throw Failure.INVALID.because("the cluster runs an earlier release; use that release's command line");
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.upgrade.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,21 @@ class KeyringRoutesTest extends GatewayTestBase {
         assertThat(List.of(reader.delete(own).status(), reader.delete(own).status()))
                 .containsOnly(204);
         acme.caller.get(others + "/files").ok();
+    }
+
+    @Test
+    void aNarrowedReadersPinOutlastsARenameAndAnUpgrade() {
+        gateway.setLevel(Level.FIVE);
+        ApiCaller reader = signedIn(acme.caller
+                .post(CREDENTIALS, "{'credential':'c','role':'read','grants':['read:ns.t']}")
+                .ok());
+        String pin = pin(reader);
+        acme.rename("t", "aside").ok();
+
+        gateway.setLevel(Level.NEWEST);
+
+        reader.get(pin + "/files").ok();
+        reader.post(pin + "/renew", "").ok();
     }
 
     @Test

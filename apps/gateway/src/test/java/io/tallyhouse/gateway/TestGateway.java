@@ -211,6 +211,10 @@ public final class TestGateway implements AutoCloseable {
     }
 
     /** Moves every clock, then does the shards' upkeep that is due. */
+    void setLevel(Level level) {
+        groups.setLevel(level);
+    }
+
     public void advance(Duration duration) {
         groups.advance(duration);
         advancedMs.addAndGet(duration.toMillis());

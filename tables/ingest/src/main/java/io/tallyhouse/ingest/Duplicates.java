@@ -52,9 +52,9 @@ final class Duplicates {
         this.catalog = catalog;
         this.table = table;
         this.memory = memory;
-        this.rule = catalog.has(Change.EVENT_IDS)
-                ? Deduplication.of(layout.definition().getPropertiesMap(), layout.schema())
-                : Optional.empty();
+        this.rule = Deduplication.of(layout.definition().getPropertiesMap(), layout.schema());
+        // Release 0.5.0 takes the property, and ignores it.
+        rule.ifPresent(_ -> catalog.require(Change.EVENT_IDS));
         this.position =
                 rule.map(each -> layout.schema().columns().indexOf(each.key())).orElse(-1);
     }

@@ -8,6 +8,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Deduplication;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.model.upgrade.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,13 @@ class DuplicatesTest {
         assertThat(table.ids()).isEqualTo(StockTable.range(0, count));
         assertThat(otherNode.send(table, events(LongStream.range(0, count).toArray())))
                 .isEqualTo(receipt(2, 0, count));
+    }
+
+    @Test
+    void aPostIsRefusedWhileTheClustersLevelCannotKeepIds() {
+        warehouse.memory.groups().setLevel(Level.FIVE);
+
+        sender.refuses(table, events(1), "needs level 6");
     }
 
     @Test

@@ -188,7 +188,11 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
                 && !GRANTS_DIGEST.matcher(pin.getHolder()).replaceFirst("").equals(owner(client))) {
             throw Failure.FORBIDDEN.because("this credential can use only its own pins");
         }
-        if (isByName || (toRead && !pin.getHolder().equals(holder(client)))) {
+        // A pin from before level 6 names no grants. Any change of those gives a secret a new serial.
+        boolean hasSameGrants = pin.getHolder().equals(holder(client))
+                || (client.secretSerial() == client.firstSerial()
+                        && !client.credential().contains(Client.PERSON_MARK));
+        if (isByName || (toRead && !hasSameGrants)) {
             backend.authorize(client, Privilege.READ, table);
         }
     }
