@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.client;
 import io.tallyhouse.catalog.client.home.HomeShards;
 import io.tallyhouse.catalog.client.home.ShardEras;
 import io.tallyhouse.catalog.client.metering.Metering;
+import io.tallyhouse.catalog.client.metering.SizeRecount;
 import io.tallyhouse.catalog.client.names.Doubts;
 import io.tallyhouse.catalog.client.names.HomeNames;
 import io.tallyhouse.catalog.client.names.NameCache;
@@ -78,7 +79,12 @@ public final class Home implements AutoCloseable {
                 new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES), new ShardEras(lifecycle, nanoTime)),
                 inForce::maxTables);
         sweeper = new HomeSweeper(shards, settler, chores, limits);
-        review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), shardCount::allShards, doubts);
+        review = new Review(
+                tenants,
+                new NameRepairs(shards, lifecycle, settler),
+                shardCount::allShards,
+                doubts,
+                new SizeRecount(metering, lifecycle)::recount);
     }
 
     /** Also starts sweeping the shards that this node leads. */

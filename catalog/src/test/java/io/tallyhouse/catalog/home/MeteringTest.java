@@ -8,6 +8,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.client.HomeBackups;
 import io.tallyhouse.catalog.client.metering.SqlMeter;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.catalog.protocol.Metered;
@@ -22,6 +23,7 @@ import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.ShardSplit;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.upgrade.Level;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -195,6 +197,53 @@ class MeteringTest {
         cluster.append(table, 3, 30);
         assertThat(cluster.invoice().getStoredBytes()).isEqualTo(40);
         assertThat(cluster.invoice().getAmounts().getEvents()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"an unsplit shard", "the child", "the parent", "both"})
+    void afterARebuildTheSizeIsThatOfTheTablesThatAreLeft(String lost) {
+        List<TableId> tables = IntStream.range(0, 24)
+                .mapToObj(number -> cluster.create(acme, "t" + number))
+                .toList();
+        int parent = 3 - acme.homeShard();
+        Runnable beforeAnyRow = cluster.groups.saveForRebuild(parent);
+        tables.forEach(table -> cluster.append(table, 1, 10));
+        cluster.report();
+        if (lost.equals("an unsplit shard")) {
+            beforeAnyRow.run();
+        } else {
+            Runnable oldParent = cluster.groups.saveForRebuild(parent);
+            tables.forEach(table -> cluster.append(table, 1, 100));
+            ShardSplit split = cluster.splits.plan(parent);
+            Runnable emptyChild = cluster.groups.saveForRebuild(split.getChild());
+            cluster.splits.finish(split);
+            tables.forEach(table -> cluster.append(table, 1, 1000));
+            cluster.report();
+            if (!lost.equals("the child")) {
+                oldParent.run();
+            }
+            if (!lost.equals("the parent")) {
+                emptyChild.run();
+            }
+        }
+
+        new HomeBackups(cluster.groups).askForReview();
+        cluster.home.review().runIfWanted();
+
+        long left = cluster.splits.knownShards().stream()
+                .flatMap(family -> Stream.iterate(
+                        cluster.tables.lifecycle().tables(family, Optional.empty()),
+                        page -> !page.isEmpty(),
+                        page -> cluster.tables.lifecycle().tables(family, Optional.of(page.getLast()))))
+                .flatMap(List::stream)
+                .mapToLong(table -> cluster.tables
+                        .catalog()
+                        .tables()
+                        .head(TableRef.byId(table))
+                        .getTotals()
+                        .getSizeBytes())
+                .sum();
+        assertThat(cluster.invoice().getStoredBytes()).isEqualTo(left);
     }
 
     @Test

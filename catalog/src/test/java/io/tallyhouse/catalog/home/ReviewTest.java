@@ -430,7 +430,7 @@ final class ReviewTest {
         NameRepairs repairs = cluster.home.review().names();
         Doubts doubts = new Doubts(repairs.shards());
         doubts.raise(true);
-        return new Review(tenants, repairs, clusterShards, doubts);
+        return new Review(tenants, repairs, clusterShards, doubts, _ -> {});
     }
 
     private List<AuditEntry> ddlAfter(long sequence) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.catalog.client.shard.ShardBackups;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -103,6 +104,23 @@ final class BackupHoldTest {
         backups.release(1, 7, 0);
         collect(table);
         assertThat(stored(table)).containsExactly("f3");
+    }
+
+    @Test
+    void onlyCommitsThatRemoveRowsWaitForTheCheckpoints() {
+        EventsTable table = newTable();
+        append(table, 2);
+        backups.pauseDrops(1, 7, 1, LEASE);
+        append(table, 1);
+        merge(table, 0, 2);
+        Runnable delete = () -> table.commitAfterReading(
+                table.head().getSnapshotId(), EventsTable.draft(Operation.DELETE, List.of(), live.getFirst()));
+
+        assertThatThrownBy(delete::run).hasMessageContaining("a backup");
+
+        backups.pauseDrops(1, 7, 1, Duration.ZERO);
+        delete.run();
+        assertThat(table.paths(table.head().getSnapshotId())).containsExactly(live.getLast());
     }
 
     private EventsTable newTable() {

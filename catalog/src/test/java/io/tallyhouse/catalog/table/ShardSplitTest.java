@@ -12,6 +12,7 @@ import io.tallyhouse.catalog.client.shard.SplitDriver;
 import io.tallyhouse.catalog.machine.ShardMachine;
 import io.tallyhouse.catalog.machine.dispatch.TableMachine;
 import io.tallyhouse.catalog.machine.home.HomeMachine;
+import io.tallyhouse.catalog.machine.rows.Rebuilds;
 import io.tallyhouse.catalog.machine.rows.ShardRowKind;
 import io.tallyhouse.catalog.machine.rows.ShardTenants;
 import io.tallyhouse.catalog.protocol.StoredMessages;
@@ -19,6 +20,7 @@ import io.tallyhouse.catalog.protocol.tables.Census;
 import io.tallyhouse.catalog.protocol.tables.SplitStep;
 import io.tallyhouse.catalog.protocol.tables.TableCommand;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.Commit;
@@ -229,6 +231,43 @@ final class ShardSplitTest {
         assertThat(map.driver().shards().share(1).getGiftsList()).isEmpty();
         map.finish(split);
         assertWhole();
+    }
+
+    @Test
+    void writersThatOutrunTheCopyingWaitUntilItHasEnded() {
+        ShardSplit split = map.plan(1);
+        EventsTable mover = moving(split).getFirst();
+        Groups outrun = proxy((command, _) -> {
+            if (StoredMessages.parse(TableCommand.parser(), command.substring(1))
+                    .getSplit()
+                    .hasHandOver()) {
+                try {
+                    IntStream.range(0, 2_100).forEach(_ -> append(mover));
+                } catch (RequestException waited) {
+                    assertThat(waited).hasMessageContaining("waits for a split");
+                    tables.stream()
+                            .filter(table -> !moving(split).contains(table))
+                            .forEach(this::append);
+                }
+                assertThat(files).as("commits before the handover").isLessThan(4_200);
+            }
+        });
+        SplitDriver driver = new SplitDriver(new ShardClient(outrun, map, Settings.DEFAULTS));
+
+        assertThat(IntStream.range(0, 5).anyMatch(_ -> driver.advance(split))).isTrue();
+
+        append(mover);
+        assertWhole();
+    }
+
+    @Test
+    void aChildKnowsWhenItsParentWasLastRebuilt() {
+        memory.groups().saveForRebuild(1).run();
+        memory.advance(Duration.ofDays(2));
+
+        ShardSplit split = map.split(1);
+
+        assertThat(Rebuilds.floor(memory.census(split.getChild()))).isEqualTo(Rebuilds.floor(memory.census(1)));
     }
 
     @Test

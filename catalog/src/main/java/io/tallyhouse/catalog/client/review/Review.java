@@ -43,11 +43,17 @@ public record Review(
         NameRepairs names,
         Supplier<List<Integer>> clusterShards,
         Doubts doubts,
+        Consumer<TenantAccount> recount,
         ReviewProgress progress) {
     private static final Logger LOG = LoggerFactory.getLogger(Review.class);
 
-    public Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> clusterShards, Doubts doubts) {
-        this(tenants, names, clusterShards, doubts, new ReviewProgress());
+    public Review(
+            Tenants tenants,
+            NameRepairs names,
+            Supplier<List<Integer>> clusterShards,
+            Doubts doubts,
+            Consumer<TenantAccount> recount) {
+        this(tenants, names, clusterShards, doubts, recount, new ReviewProgress());
     }
 
     public void runIfWanted() {
@@ -119,6 +125,7 @@ public record Review(
         clusterShards.get().forEach(shard -> reviewTables(shard, live, deleted));
         // After the tables, which may add to a tenant's shards.
         forEachOnce(live, Step.SPREAD_RETENTION, tenants::spreadRetention);
+        forEachOnce(live, Step.RECOUNT_SIZE, recount);
     }
 
     private void forEachOnce(Map<Integer, TenantAccount> live, Step step, Consumer<TenantAccount> repair) {

@@ -12,7 +12,8 @@ import java.util.Set;
 final class ReviewProgress {
     enum Step {
         RELEASE_STRAYS,
-        SPREAD_RETENTION
+        SPREAD_RETENTION,
+        RECOUNT_SIZE
     }
 
     private record Done(Step step, int tenant) {}

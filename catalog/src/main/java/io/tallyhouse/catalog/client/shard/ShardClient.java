@@ -290,7 +290,8 @@ public final class ShardClient implements Gate {
     /** Each try is a log entry, so they grow further apart. */
     private static void waitOutPause(int tries) {
         if (tries > PAUSED_TRIES) {
-            throw Failure.UNAVAILABLE.because("the table is being restored or replaced");
+            throw Failure.UNAVAILABLE.because(
+                    "the table is being restored or replaced, or waits for a split or a backup");
         }
         LockSupport.parkNanos(PAUSED_WAIT.multipliedBy(tries).toNanos());
     }

@@ -4,7 +4,9 @@ import static io.tallyhouse.catalog.client.shard.ShardClient.command;
 import static io.tallyhouse.catalog.client.shard.ShardClient.query;
 import static io.tallyhouse.catalog.client.shard.ShardClient.target;
 
+import com.google.common.collect.Maps;
 import io.tallyhouse.catalog.protocol.Retentions;
+import io.tallyhouse.catalog.protocol.metering.SizeQuestion;
 import io.tallyhouse.catalog.protocol.tables.Nothing;
 import io.tallyhouse.catalog.protocol.tables.TableCommand;
 import io.tallyhouse.catalog.protocol.tables.TableReply;
@@ -17,6 +19,7 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -108,6 +111,22 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
     public boolean deleteTenant(int family, int tenant) {
         return changeTenant(family, tenant, TenantRow.newBuilder().setDeleted(true)).stream()
                 .allMatch(TableReply::getEmpty);
+    }
+
+    @Override
+    public Map<Integer, TableReply> checkSizes(int family, int tenant, boolean countsTables) {
+        SizeQuestion question = SizeQuestion.newBuilder()
+                .setTenant(tenant)
+                .setCountsTables(countsTables)
+                .build();
+        return Maps.uniqueIndex(
+                shards.askFamily(
+                        family,
+                        shard ->
+                                shards.read(query(ShardClient.wholeShard(shard)).setSizeCheck(question))),
+                reply -> reply.getShare().hasOrigin()
+                        ? reply.getShare().getOrigin().getChild()
+                        : family);
     }
 
     @Override

@@ -29,7 +29,7 @@ public sealed interface ShardReply {
     /** Not applied, or not yet: advance this stage of a large commit, then ask again. */
     record Landing(long stage) implements ShardReply {}
 
-    /** Not applied: a restore has paused the table's writers. Ask again soon. */
+    /** Not applied: a restore, a split or a backup has paused the table's writers. Ask again soon. */
     record Paused() implements ShardReply {}
 
     /** Not applied: a rebuild may have undone the table's drop. Ask its home, and quote this floor. */

@@ -10,6 +10,7 @@ import io.tallyhouse.catalog.protocol.tables.SplitStep;
 import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.ShardSplit;
+import io.tallyhouse.model.upgrade.Change;
 
 /**
  * Takes a split through its steps. It keeps nothing between two calls, since the two shards know how far they have come, and
@@ -90,6 +91,8 @@ public record SplitDriver(ShardClient shards) {
             } else if (child.getArrival().getAttempt() != start.getAttempt()) {
                 return false;
             }
+            long copiedChanges = child.getArrival().getCopied().getChange()
+                    - arrival.getCopied().getChange();
             if (arrival.getCopied().equals(CopyPosition.getDefaultInstance())) {
                 SplitMilestone.FILLING.log(split);
             }
@@ -98,20 +101,33 @@ public record SplitDriver(ShardClient shards) {
             if (read.getCopied().getCaughtUp() && departure.hasHandover()) {
                 return serve(split, departure.getHandover());
             } else if (read.getCopied().getCaughtUp()) {
-                handOver(split, arrival);
+                if (!handOver(split, arrival)) {
+                    allowChanges(split, 0);
+                }
+            } else if (copiedChanges > 0 && !departure.hasHandover()) {
+                allowChanges(split, copiedChanges / 2);
             }
         }
         return false;
     }
 
-    private void handOver(ShardSplit split, Arrival arrival) {
+    /** Writers that make fewer changes than a round copies cannot keep the split from ending. */
+    private void allowChanges(ShardSplit split, long more) {
+        if (shards.has(Change.PACED_SPLITS)) {
+            take(split.getParent(), step().setAllowChanges(more));
+        }
+    }
+
+    private boolean handOver(ShardSplit split, Arrival arrival) {
         SplitMilestone.CAUGHT_UP.log(split);
         Handover.Builder copied = Handover.newBuilder()
                 .setAttempt(arrival.getAttempt())
                 .setChanges(arrival.getCopied().getChange());
-        if (Shares.hasGiven(take(split.getParent(), step().setHandOver(copied)), split.getChild())) {
+        boolean given = Shares.hasGiven(take(split.getParent(), step().setHandOver(copied)), split.getChild());
+        if (given) {
             SplitMilestone.HANDED_OVER.log(split);
         }
+        return given;
     }
 
     private boolean serve(ShardSplit split, Handover handover) {

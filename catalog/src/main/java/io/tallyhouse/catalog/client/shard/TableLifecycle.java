@@ -1,10 +1,12 @@
 package io.tallyhouse.catalog.client.shard;
 
+import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -70,6 +72,9 @@ public interface TableLifecycle {
 
     /** The same, only in the shard that has this table or would get it. */
     void setRetentionFor(TableId table, long version, Retention retention);
+
+    /** What each shard of a family says of a tenant's size, by shard. Every table is in exactly one of the answers. */
+    Map<Integer, TableReply> checkSizes(int family, int tenant, boolean countsTables);
 
     /** By this node's map, which is a hint. */
     int shardOf(TableId table);

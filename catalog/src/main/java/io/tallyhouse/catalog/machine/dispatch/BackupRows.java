@@ -2,11 +2,13 @@ package io.tallyhouse.catalog.machine.dispatch;
 
 import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.machine.rows.BackupNeeds;
+import io.tallyhouse.catalog.machine.rows.Censuses;
 import io.tallyhouse.catalog.machine.rows.Key;
 import io.tallyhouse.catalog.machine.rows.ShardLevel;
 import io.tallyhouse.catalog.machine.rows.ShardRowKind;
 import io.tallyhouse.catalog.machine.rows.TableRows;
 import io.tallyhouse.catalog.protocol.tables.BackupHold;
+import io.tallyhouse.catalog.protocol.tables.Census;
 import io.tallyhouse.catalog.protocol.tables.Survey;
 import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.catalog.protocol.tables.TableRow;
@@ -18,6 +20,7 @@ import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 
 /**
@@ -55,6 +58,9 @@ public final class BackupRows {
         } else {
             rows.delete(key);
         }
+        if (ShardLevel.of(rows).has(Change.DELETES_AWAIT_CHECKPOINTS)) {
+            noteEndOfPauses(rows);
+        }
         if (hold.getBackedUpWallMs() > lastBackupMs(rows)) {
             rows.put(ShardRowKind.LAST_BACKUP.key().bytes(), Longs.toByteArray(hold.getBackedUpWallMs()));
         }
@@ -85,6 +91,17 @@ public final class BackupRows {
             }
         }
         return reply;
+    }
+
+    private static void noteEndOfPauses(WritableRows rows) {
+        long endMs = leases(ShardRowKind.DROP_PAUSE.key(), rows, _ -> true).stream()
+                .mapToLong(key -> Longs.fromByteArray(Objects.requireNonNull(rows.get(key))))
+                .max()
+                .orElse(0);
+        Census census = Censuses.read(rows);
+        if (census.getDeletesPausedUntilMs() != endMs) {
+            Censuses.write(rows, census.toBuilder().setDeletesPausedUntilMs(endMs));
+        }
     }
 
     private static long lastBackupMs(Rows rows) {

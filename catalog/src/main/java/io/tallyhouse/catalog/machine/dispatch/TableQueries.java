@@ -64,6 +64,7 @@ final class TableQueries {
             case DUE -> dueIndex.due(rows, target.getShard(), query.getDue(), now);
             case SURVEY -> TableReply.newBuilder().setSurvey(BackupRows.withAge(dueIndex.survey(rows, now), now, rows));
             case METERS -> ShardMeters.page(query.getMeters(), rows);
+            case SIZE_CHECK -> ShardMeters.check(query.getSizeCheck(), rows);
             case DOOMED -> Chores.doomed(query, now, rows);
             case DROPS_PAUSED -> BackupRows.dropsPaused(now, rows);
             case LANDING_AMONG -> BackupRows.landingAmong(query.getLandingAmong(), rows);

@@ -9,6 +9,7 @@ import io.tallyhouse.catalog.protocol.home.HomeCommand;
 import io.tallyhouse.catalog.protocol.home.HomeQuery;
 import io.tallyhouse.catalog.protocol.home.HomeReply;
 import io.tallyhouse.catalog.protocol.home.NamespaceChange;
+import io.tallyhouse.catalog.protocol.metering.MeterAccount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.NewTenants;
@@ -184,6 +185,11 @@ public final class HomeMachine implements StateMachine {
                         .build();
             case ACCOUNT_AFTER -> AccountRows.after(query.getAccountAfter(), rows);
             case METERING -> MeterLines.page(query.getMetering(), position, rows);
+            case METER_ACCOUNT ->
+                HomeReply.newBuilder()
+                        .setMeterAccount(
+                                MeterRows.account(query.getTenant(), rows).orElse(MeterAccount.getDefaultInstance()))
+                        .build();
             case AT_HOME -> MeterRows.atHome(query.getAtHome(), rows);
             case CHORES_DUE -> chores.anyDue(position, rows);
             case QUESTION_NOT_SET -> throw new IllegalStateException("unknown home shard query");

@@ -130,6 +130,20 @@ final class MeterRows {
                 .filter(each -> each.getShard() == reading.getShard())
                 .findAny()
                 .orElseGet(() -> account.addSourcesBuilder().setShard(reading.getShard()));
+        if (reading.getIsLost()) {
+            if (reading.getEra() == source.getEra() && meter.getVersion() == source.getVersion()) {
+                add(
+                        meter.getTenant(),
+                        account,
+                        Metered.hour(now.wallTimeMs()),
+                        Amounts.newBuilder()
+                                .setGrowthBytes(-source.getTotals().getGrowthBytes())
+                                .build());
+                // Another shard may get its number, and counts from nothing.
+                source.clear().setShard(reading.getShard());
+            }
+            return;
+        }
         boolean isNewer = reading.getEra() == source.getEra()
                 ? meter.getVersion() > source.getVersion()
                 : reading.getEra() > source.getEra();

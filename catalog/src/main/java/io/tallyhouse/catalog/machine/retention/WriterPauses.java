@@ -6,6 +6,8 @@ import io.tallyhouse.catalog.machine.rows.TryAgain;
 import io.tallyhouse.catalog.protocol.CommandRules;
 import io.tallyhouse.catalog.protocol.tables.CommitHeader;
 import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.SnapshotDraft;
 
 /**
  * Holds a busy table's head still for a restore, a replacement or an engine's retry. It only helps that win: it still compares and swaps
@@ -31,6 +33,15 @@ public final class WriterPauses {
                 && !passes(table, header)) {
             throw TryAgain.afterPause();
         }
+        // The rows may have been put into another table since its shard's checkpoint, and would then be in neither.
+        if (table.now.logTimeMs() < table.census.getDeletesPausedUntilMs()
+                && header.getCommit().getSnapshotsList().stream().anyMatch(WriterPauses::mayRemoveRows)) {
+            throw TryAgain.afterPause();
+        }
+    }
+
+    private static boolean mayRemoveRows(SnapshotDraft draft) {
+        return draft.getOperation() != Operation.APPEND && draft.getOperation() != Operation.REPLACE;
     }
 
     private static boolean passes(TableView table, CommitHeader header) {

@@ -5,12 +5,16 @@ import io.tallyhouse.catalog.protocol.metering.HourAmounts;
 import io.tallyhouse.catalog.protocol.metering.MetersWanted;
 import io.tallyhouse.catalog.protocol.metering.ReportedMeters;
 import io.tallyhouse.catalog.protocol.metering.ShardMeter;
+import io.tallyhouse.catalog.protocol.metering.SizeCheck;
+import io.tallyhouse.catalog.protocol.metering.SizeQuestion;
 import io.tallyhouse.catalog.protocol.tables.TableReply;
+import io.tallyhouse.catalog.protocol.tables.Target;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * What each tenant's tables have done in this shard, as totals that only a report to its home reads. See journal/design/metering.md.
@@ -64,6 +68,28 @@ public final class ShardMeters {
             }
         }
         return reply.setHasUnsettled(TableMeters.areAnyUnsettled(rows));
+    }
+
+    /** Only the review after a rebuild asks. It is one read, since no two would be of the same moment. */
+    public static TableReply.Builder check(SizeQuestion question, Rows rows) {
+        ShardMeter meter = rows.get(key(question.getTenant()), ShardMeter.parser());
+        SizeCheck.Builder check = SizeCheck.newBuilder().setHasMeter(meter != null);
+        if (question.getCountsTables()) {
+            long settled = ShardTenants.tablesOf(
+                            rows,
+                            Target.newBuilder().setTenant(question.getTenant()).build(),
+                            Integer.MAX_VALUE)
+                    .stream()
+                    .flatMap(table -> Stream.ofNullable(TableRows.stored(table, rows)))
+                    .mapToLong(row -> row.getMeteredBytes()
+                            - row.getUnsettled().getAmounts().getGrowthBytes())
+                    .sum();
+            check.setMovedBytes(settled
+                    - (meter == null ? 0 : meter.getLatest().getAmounts().getGrowthBytes()));
+        }
+        return TableReply.newBuilder()
+                .setIdFloor(Rebuilds.floor(Censuses.read(rows)).value())
+                .setSizeCheck(check);
     }
 
     /** Their homes have these versions. */

@@ -80,7 +80,9 @@ record ChildSteps(Share.Builder share, LogPosition now, WritableRows rows) {
         long ownFloor = Rebuilds.floor(census.build()).value();
         long floor = Math.max(ownFloor, handover.getIdFloor());
         if (floor != 0) {
-            census.setIdFloor(ByteString.copyFrom(new IdFloor(floor, handover.getLogTimeMs()).toBytes()));
+            long floorSetAtMs =
+                    handover.hasIdFloorLogTimeMs() ? handover.getIdFloorLogTimeMs() : handover.getLogTimeMs();
+            census.setIdFloor(ByteString.copyFrom(new IdFloor(floor, floorSetAtMs).toBytes()));
         }
         Censuses.write(rows, census);
         if (ownFloor != 0) {

@@ -25,13 +25,13 @@ final class CopyPage {
     static final byte[] END_OF_ROWS = {(byte) 0xFF};
 
     /** A page is one query on a leader that is serving, and then one command. */
-    private static final int PAGE_BYTES = 256 << 10;
+    private static final int PAGE_BYTES = 512 << 10;
 
     /** The changes must be copied faster than a busy shard makes them, however long each round takes. */
     private static final int CHANGES_BYTES = 2 << 20;
 
     /** What looking at a key costs, as a share of the page. */
-    private static final int KEY_BYTES = 256;
+    private static final int KEY_BYTES = 96;
 
     private final Rows rows;
     private final boolean handedOver;

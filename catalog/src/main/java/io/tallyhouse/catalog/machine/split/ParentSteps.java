@@ -9,9 +9,12 @@ import io.tallyhouse.catalog.protocol.tables.Census;
 import io.tallyhouse.catalog.protocol.tables.Departure;
 import io.tallyhouse.catalog.protocol.tables.Handover;
 import io.tallyhouse.catalog.protocol.tables.Share;
+import io.tallyhouse.catalog.protocol.tables.Target;
 import io.tallyhouse.model.catalog.ShardSplit;
+import io.tallyhouse.model.catalog.ShardSplits;
 import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
 
 /** The parent's steps of a split. Each changes nothing unless its turn has come. */
@@ -21,6 +24,9 @@ record ParentSteps(Share.Builder share, LogPosition now, WritableRows rows) {
 
     /** A split that nobody finishes must not fill the disk. It begins again later. */
     private static final long MOST_CHANGES = 20_000_000;
+
+    /** If the driver dies, the writers wait no longer than this. */
+    private static final long PACE_MS = 2_000;
 
     void begin(ShardSplit split) {
         if (!share.hasDeparture()
@@ -47,7 +53,27 @@ record ParentSteps(Share.Builder share, LogPosition now, WritableRows rows) {
                             .setWallTimeMs(now.wallTimeMs())
                             .setIdFloor(Rebuilds.floor(census).value())
                             .setWalkedForRules(census.getWalkedForRules()));
+            if (ShardLevel.of(rows).has(Change.DATED_HANDOVERS)) {
+                share.getDepartureBuilder()
+                        .getHandoverBuilder()
+                        .setIdFloorLogTimeMs(Rebuilds.floor(census).logTimeMs());
+            }
         }
+    }
+
+    void allowChanges(long more) {
+        if (isCopying(share.getDeparture().getAttempt())) {
+            share.getDepartureBuilder()
+                    .setMostChanges(ChangedKeys.count(rows) + more)
+                    .setPacedUntilMs(now.logTimeMs() + PACE_MS);
+        }
+    }
+
+    /** Whether a commit to this table must wait for the copying. */
+    static boolean isAheadOfItsPace(Departure departure, Target table, LogPosition now, Rows rows) {
+        return now.logTimeMs() < departure.getPacedUntilMs()
+                && ShardSplits.covers(departure.getSplit(), Shares.hash(table))
+                && ChangedKeys.count(rows) >= departure.getMostChanges();
     }
 
     /**

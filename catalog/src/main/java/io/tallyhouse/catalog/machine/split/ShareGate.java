@@ -113,6 +113,7 @@ public final class ShareGate {
             case DEPART -> parent.begin(step.getDepart());
 
             case HAND_OVER -> parent.handOver(step.getHandOver());
+            case ALLOW_CHANGES -> parent.allowChanges(step.getAllowChanges());
             case ADOPT ->
                 child.adopt(step.getAdopt().getSplit(), step.getAdopt().getAttempt());
             case FILL -> child.fill(step.getFill());
@@ -149,6 +150,9 @@ public final class ShareGate {
             TableCommand command, WritableRows rows, Server<TableCommand, WritableRows> server) {
         Departure departure = share.getDeparture();
         if (share.hasDeparture() && !departure.hasHandover()) {
+            if (command.hasLand() && ParentSteps.isAheadOfItsPace(departure, command.getTarget(), now, rows)) {
+                throw TryAgain.afterPause();
+            }
             ParentSteps.callOffIfNeglected(share, rows);
             return server.serve(
                     command,
