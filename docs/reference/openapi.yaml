@@ -673,6 +673,35 @@ paths:
           description: The new snapshot
           content: {application/json: {schema: {$ref: '#/components/schemas/Committed'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/undrop:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    post:
+      tags: [history]
+      summary: Copy a dropped table into one that is staged for this name, as UNDROP does
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [pin-id]
+              properties:
+                pin-id: {type: string, description: 'Of the dropped table. The copy stops when it ends'}
+      responses:
+        '200':
+          description: The staged table, which a commit with assert-create and assign-uuid names
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  table-uuid: {type: string}
+                  rows: {type: integer}
+        default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/namespaces/{namespace}/tables/{table}/restore:
     parameters:
       - $ref: '#/components/parameters/prefix'
@@ -687,7 +716,14 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {$ref: '#/components/schemas/SnapshotChoice'}
+            schema:
+              type: object
+              description: One of the first three
+              properties:
+                snapshot-id: {type: integer}
+                timestamp-ms: {type: integer}
+                tag: {type: string}
+                base-snapshot-id: {type: integer, description: 'It lands only if this is still the head'}
       responses:
         '200':
           description: The new snapshot
@@ -2311,14 +2347,6 @@ components:
         data-files: {type: array, items: {$ref: '#/components/schemas/File'}}
         delete-files: {type: array, items: {$ref: '#/components/schemas/File'}}
         next-page-token: {type: string}
-    SnapshotChoice:
-      type: object
-      description: At most one of these
-      additionalProperties: false
-      properties:
-        snapshot-id: {type: integer}
-        timestamp-ms: {type: integer}
-        tag: {type: string}
     Tag:
       type: object
       required: [name, snapshot-id]

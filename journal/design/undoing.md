@@ -14,12 +14,23 @@ We meant to keep the snapshot under any maximum. But setting the maximum to 1 af
 
 ## A drop
 
-A dropped table never comes back, so `UNDROP` makes a new one. A table's files cannot leave its location, and so the rows are copied, by the code of `CREATE TABLE AS`. That costs as much as the table, and fails on files that SQL cannot read.
+A dropped table never comes back, so `UNDROP` makes a new one, and a table's files cannot leave its location. Release 0.6.0 copied the rows with `CREATE TABLE AS`. That failed past 10,000 partitions and on types that SQL cannot write, and it lost the columns' former names.
+Now `TableCopier` copies the files, as it does for a restore from a backup. The statement pins the dropped table, has its node make a staged copy, and then names that as any new table is named.
+One keyed request for all of it would have been simpler, but it could not be cancelled, and its key would be too old after a long copy. The copy lists its files through the pin, so it stops when the statement ends.
 Renaming into a bin would be instant, but a client that still has the UUID would reach the table again.
 
 The drop takes the hold that an engine's load takes, in the same command. Collection, splits and tenants' deletion already respect that. The home shard keeps one row for each name, so that finding the table asks no other shard.
-It also counts those drops, and past 1,000 a tenant's drops keep nothing. One that drops 100,000 tables an hour would otherwise keep 2.5 million in shards that others share. The price is that such a tenant cannot undo its own mistakes.
+It also counts those drops, since a tenant that drops 100,000 tables an hour would otherwise keep 2.5 million in shards that others share.
+
+| past the bound | verdict |
+|---|---|
+| keep nothing, after 1,000 drops | Release 0.6.0 did that, and a tenant's scratch tables could use up its undo. |
+| give up the oldest | A script that drops 1,500 tables by mistake loses 500. |
+| refuse the drop | It stops a busy tenant's pipelines for a day. |
+| keep it for an hour, after 100,000 drops | Chosen. The tenant above then keeps 200,000. |
+
+A table that never had a row keeps nothing, so that it does not hide its predecessor. That is read before the drop, so the drop's command requires the same snapshot, and is made again if it has changed.
 
 ## Consent to a restore
 
-The command counts the commits that it would discard, and one that lands between the count and the restore is not counted. The HTTP route asks for no consent, since programs use it. Either restore can itself be undone.
+The command counts the commits that it would discard, and names the head that it counted to, so that it counts again if another lands first. The HTTP route asks for no consent, since programs use it. Either restore can itself be undone.

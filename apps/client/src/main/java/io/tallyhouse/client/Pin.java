@@ -7,6 +7,7 @@ import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.data.parquet.Records;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.NameHistory;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.parquet.FileShape;
+import io.tallyhouse.data.parquet.Records;
 import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.data.partition.Partitioner;

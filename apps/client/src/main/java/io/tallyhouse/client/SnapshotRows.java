@@ -5,7 +5,9 @@ import com.google.common.collect.Iterators;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.deletes.RowSource;
 import io.tallyhouse.data.deletes.ScanDeletes;
+import io.tallyhouse.data.parquet.OtherFormat;
 import io.tallyhouse.data.parquet.ParquetFile;
+import io.tallyhouse.data.parquet.Records;
 import io.tallyhouse.data.parquet.RowReader;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.Failure;
@@ -117,7 +119,8 @@ final class SnapshotRows<T> extends CloseableGroup implements CloseableIterable<
                 open.addCloseable(parquet);
                 return parquet.rows(filter, deleted::contains);
             }
-            CloseableIterable<StructLike> all = new OtherFormat(file, content(file), schema).rows(schema);
+            CloseableIterable<StructLike> all =
+                    new OtherFormat(file.entry(), file.spec(), content(file), schema).rows(schema);
             open.addCloseable(all);
             PrimitiveIterator.OfInt positions =
                     IntStream.range(0, Integer.MAX_VALUE).iterator();
@@ -126,7 +129,7 @@ final class SnapshotRows<T> extends CloseableGroup implements CloseableIterable<
 
         private void read(ListedFile file, Consumer<RowSource> reading) {
             if (file.file().format() != FileFormat.PARQUET) {
-                reading.accept(new OtherFormat(file, content(file), schema));
+                reading.accept(new OtherFormat(file.entry(), file.spec(), content(file), schema));
                 return;
             }
             try (ParquetFile parquet = parquet(file)) {

@@ -263,6 +263,12 @@ public final class Table {
         return snapshotId(rest.send("POST", route.to("restore"), body, Resend.WITH_KEY));
     }
 
+    /** The same, but it is a {@code CONFLICT} unless the head is still the one given. */
+    public long restore(long snapshotId, long headId) {
+        Map<String, Object> body = Map.of("table-uuid", uuid(), "snapshot-id", snapshotId, "base-snapshot-id", headId);
+        return snapshotId(rest.send("POST", route.to("restore"), body, Resend.WITH_KEY));
+    }
+
     /** Posts events to this table, and never to a later one of its name. */
     public Events events() {
         return new Events(rest, route);

@@ -210,6 +210,23 @@ class HistoryRoutesTest extends GatewayTestBase {
     }
 
     @Test
+    void aRestoreThatNamesTheHeadDiscardsNoLaterCommit() {
+        table.append("a");
+        table.append("bad");
+        table.append("late");
+
+        acme.caller
+                .post(table.path() + "/restore", "{'snapshot-id':1,'base-snapshot-id':2}")
+                .refused(409, "is at 3");
+
+        assertThat(table.files("")).hasSize(3);
+        acme.caller
+                .post(table.path() + "/restore", "{'snapshot-id':1,'base-snapshot-id':3}")
+                .ok();
+        assertThat(table.files("")).containsExactly("a");
+    }
+
+    @Test
     void aRemovalTakesWhatItsSnapshotHadOnceAndNeverPartOfAPartition() {
         table.append("a");
         table.append("b");

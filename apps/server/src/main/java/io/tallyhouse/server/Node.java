@@ -39,6 +39,7 @@ import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.iceberg.VisitRelay;
 import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.QueryRoutes;
+import io.tallyhouse.gateway.routes.UndropRoutes;
 import io.tallyhouse.gateway.writes.EventRoutes;
 import io.tallyhouse.gateway.writes.FileRoutes;
 import io.tallyhouse.http.HttpServer;
@@ -289,6 +290,7 @@ public final class Node implements AutoCloseable {
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest, settings.get(TableSettings.REQUEST_KEY)),
                         fileRoutes(backend, objects, view),
+                        new UndropRoutes(backend, objects),
                         queryRoutes,
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new RebuildRoutes(cluster.admin()),

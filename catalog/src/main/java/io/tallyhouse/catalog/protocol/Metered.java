@@ -3,6 +3,8 @@ package io.tallyhouse.catalog.protocol;
 import com.google.common.math.LongMath;
 import io.tallyhouse.catalog.protocol.metering.Amounts;
 import io.tallyhouse.catalog.protocol.metering.Standing;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import java.time.Instant;
 import java.util.function.LongBinaryOperator;
 
@@ -51,5 +53,11 @@ public final class Metered {
 
     public static long cpuSecondsOn(int day, Standing standing) {
         return standing.getCpuDay() >= day ? standing.getCpuMs() / 1000 : 0;
+    }
+
+    public static RequestException storageRefusal(long quotaBytes) {
+        return Failure.FORBIDDEN.because(
+                "this tenant is at its limit '%s' of %d, so it cannot add rows. Delete rows, drop tables, or have the limit raised"
+                        .formatted(STORED_BYTES, quotaBytes));
     }
 }

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /** What a name may be. Names are compared byte for byte, and never become part of a location. */
 public final class NameRules {
     static final int MAX_NAME_BYTES = 255;
-    static final int MAX_LEVELS = 16;
+    public static final int MAX_LEVELS = 16;
     static final int MAX_PROPERTY_BYTES = 64 << 10;
 
     public static final Pattern SHORT_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");

@@ -8,6 +8,8 @@ import static io.tallyhouse.catalog.home.MemoryHome.key;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.client.names.Names;
 import io.tallyhouse.catalog.client.names.Names.Kind;
@@ -18,8 +20,9 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
@@ -35,6 +38,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,51 +47,113 @@ class NameIdentityTest {
     /** A create's commands are: allocate, reserve, take effect, settle. */
     private static final int CREATE_TAKES_EFFECT = 3;
 
+    private static final int DROP_SETTLES = 3;
+
     private final MemoryHome cluster = new MemoryHome(3);
     private final TenantAccount tenant = cluster.tenant;
 
     @Test
-    void aTenantKeepsOnlySoManyDropsAndEachOnlyForAsLongAsAHold() {
-        Pins pins = cluster.tables.catalog().pins();
+    void aTenantKeepsAllItsDropsAndEachOnlyForAsLongAsAHold() {
         List<TableId> dropped = new ArrayList<>();
         for (int number = 0; number <= 1000; number++) {
-            dropped.add(dropKeeping("t" + number));
+            dropped.add(fill(cluster.create("t" + number)));
+            dropKeeping("t" + number);
         }
 
-        assertThat(cluster.names.lastDropped(tenant, name("t1000"))).isEmpty();
-        assertFails(Failure.NO_SUCH_TABLE, () -> pins.pinDropped(dropped.getLast(), Duration.ofMinutes(1)));
         cluster.sweepAfter(Duration.ofDays(1));
-        assertThat(cluster.names.lastDropped(tenant, name("t0"))).contains(dropped.getFirst());
-        assertThat(pins.pinDropped(dropped.getFirst(), Duration.ofMinutes(1))
-                        .getSnapshot()
-                        .getId())
-                .isOne();
+        assertKept("t0", dropped.getFirst());
+        assertKept("t1000", dropped.getLast());
 
         cluster.sweepAfter(Duration.ofHours(2));
         cluster.sweepAfter(Duration.ofHours(2));
-        assertThat(cluster.names.lastDropped(tenant, name("t0"))).isEmpty();
-        assertFails(Failure.NO_SUCH_TABLE, () -> pins.pinDropped(dropped.getFirst(), Duration.ofMinutes(1)));
-        assertThat(Optional.of(dropKeeping("later"))).isEqualTo(cluster.names.lastDropped(tenant, name("later")));
+        assertGone("t0", dropped.getFirst());
     }
 
-    private TableId dropKeeping(String name) {
-        TableId table = cluster.create(name);
-        Catalog catalog = cluster.tables.catalog();
-        catalog.commits()
+    @Test
+    void pastAHundredThousandKeptDropsEachLastsForAnHour() {
+        byte[] countKey = Bytes.concat(Ints.toByteArray(tenant.id()), new byte[] {(byte) 0x9B});
+        cluster.groups.rows(tenant.homeShard()).put(countKey, Ints.toByteArray(100_000));
+        TableId table = fill(cluster.create("t"));
+        dropKeeping("t");
+
+        cluster.sweepAfter(Duration.ofMinutes(59));
+        assertKept("t", table);
+        cluster.sweepAfter(Duration.ofMinutes(2));
+        assertGone("t", table);
+    }
+
+    @Test
+    void aDropKeepsAFirstCommitThatLandsWhileItIsUnderWay() {
+        TableId table = cluster.create("t");
+        cluster.network.onCommand = _ -> {
+            cluster.network.onCommand = _ -> {};
+            fill(table);
+        };
+
+        dropKeeping("t");
+
+        assertKept("t", table);
+    }
+
+    @Test
+    void theLastDropCountsEvenIfItsSettlementWasLost() {
+        fill(cluster.create("t"));
+        dropKeeping("t");
+        TableId second = fill(cluster.create("t"));
+        AtomicInteger commands = new AtomicInteger();
+
+        cluster.network.during(
+                () -> commands.incrementAndGet() == DROP_SETTLES ? FaultyGroups.Fault.REFUSE : FaultyGroups.Fault.NONE,
+                () -> dropKeeping("t"));
+
+        assertThat(commands).hasValue(DROP_SETTLES);
+        assertKept("t", second);
+    }
+
+    private void assertKept(String name, TableId table) {
+        assertThat(cluster.names.lastDropped(tenant, name(name))).contains(table);
+        assertThat(pins().pinDropped(table, Duration.ofMinutes(1))
+                        .getSnapshot()
+                        .getTotals()
+                        .getRecords())
+                .isOne();
+    }
+
+    private void assertGone(String name, TableId table) {
+        assertThat(cluster.names.lastDropped(tenant, name(name))).isEmpty();
+        assertFails(Failure.NO_SUCH_TABLE, () -> pins().pinDropped(table, Duration.ofMinutes(1)));
+    }
+
+    private Pins pins() {
+        return cluster.tables.catalog().pins();
+    }
+
+    private TableId fill(TableId table) {
+        FileEntry.Builder file =
+                FileEntry.newBuilder().setPath("data/a").setRecordCount(1).setSizeBytes(1);
+        cluster.tables
+                .catalog()
+                .commits()
                 .commit(
                         TableRef.byId(table),
                         Commit.newBuilder()
-                                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                                .addSnapshots(SnapshotDraft.newBuilder().addAdd(file))
+                                .addKnownUploads(KnownUpload.newBuilder()
+                                        .setPath(file.getPath())
+                                        .setWrittenAtMs(cluster.groups.clock().millis()))
                                 .build());
+        return table;
+    }
+
+    private void dropKeeping(String name) {
         cluster.names.drop(
                 tenant,
                 Names.Kind.TABLE,
                 name(name),
                 Optional.empty(),
                 OptionalLong.empty(),
-                catalog.pins().holdDuration(),
+                pins().holdDuration(),
                 Optional.empty());
-        return table;
     }
 
     @Test

@@ -29,13 +29,18 @@ public record IdFloor(long value, long logTimeMs) {
         return new IdFloor(fields.getLong(), fields.getLong());
     }
 
+    /** Above every id that was issued by then. */
+    public static long at(long wallTimeMs) {
+        return wallTimeMs * IDS_PER_WALL_MS;
+    }
+
     /** For {@link StateMachine#rebuilt}. */
     public IdFloor raised(Duration gap, LogPosition position) {
         long sinceMs = position.logTimeMs() - logTimeMs + Math.max(0, gap.toMillis());
         // The group's time stands still while the clock is behind it, and would give two rebuilds of one copy one
         // floor.
         long clockMs = position.wallTimeMs() + Math.min(0, gap.toMillis());
-        long raised = Math.max(clockMs * IDS_PER_WALL_MS, value + sinceMs * MOST_ISSUED_PER_MS + MARGIN);
+        long raised = Math.max(at(clockMs), value + sinceMs * MOST_ISSUED_PER_MS + MARGIN);
         return new IdFloor(raised, position.logTimeMs());
     }
 

@@ -1,38 +1,28 @@
 package io.tallyhouse.backup.node;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Lists;
 import io.tallyhouse.backup.wire.NewTableStep;
 import io.tallyhouse.catalog.client.Home;
+import io.tallyhouse.catalog.client.copy.BatchedCommits;
 import io.tallyhouse.catalog.client.names.Names;
 import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionView;
-import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.RequestKey;
-import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableName;
-import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.ObjectStore;
-import io.tallyhouse.model.store.StoredObject;
-import io.tallyhouse.replication.platform.Messages;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** Makes namespaces, views and tables for a tenant, by the same calls that its own requests lead to. */
 record NewTableSteps(Commits commits, Home home, ObjectStore store) {
-    /** This only schedules the sweep for what a failed copy leaves, so a copy may take longer. */
-    private static final Duration COPYING_TIME = Duration.ofHours(1);
-
     /** Returns the table or view that the step has made. */
     Optional<TableId> take(NewTableStep step) {
         TenantAccount tenant = home.tenants().named(step.getTenant());
@@ -55,36 +45,21 @@ record NewTableSteps(Commits commits, Home home, ObjectStore store) {
             }
             case STAGE -> {
                 TableId staged = home.names().stage(tenant, name, _ -> step.getStage(), key);
-                commits.allowWrites(TableRef.byId(staged), COPYING_TIME);
+                commits.allowWrites(TableRef.byId(staged), BatchedCommits.COPYING_TIME);
                 return Optional.of(staged);
             }
-            case COMMIT -> commit(table(step, tenant), step);
+            case COMMIT ->
+                new BatchedCommits(commits, store)
+                        .land(
+                                table(step, tenant),
+                                step.getCommit().toBuilder()
+                                        .addKeys(step.getKey())
+                                        .build(),
+                                step.getBatchesList());
             case PUBLISH -> home.names().publish(tenant, table(step, tenant), name, key);
             case ACTION_NOT_SET -> throw Failure.INVALID.because("the step does not say what to do with the table");
         }
         return Optional.empty();
-    }
-
-    private void commit(TableId table, NewTableStep step) {
-        Commit commit = step.getCommit().toBuilder().addKeys(step.getKey()).build();
-        if (step.getBatchesCount() == 0) {
-            commits.commit(TableRef.byId(table), commit);
-            return;
-        }
-        List<String> batches = Lists.transform(step.getBatchesList(), path -> TablePaths.key(table, path));
-        commits.commitFromBackup(table, commit, Lists.transform(batches, this::filesIn));
-        store.deleteAll(store.findAll(batches).stream()
-                .flatMap(Optional::stream)
-                .map(StoredObject::version)
-                .toList());
-    }
-
-    private List<FileEntry> filesIn(String batch) {
-        // An earlier copy of this step may just have ended, which the next will see.
-        StoredObject object =
-                store.find(batch).orElseThrow(() -> Failure.UNAVAILABLE.because("the store does not have " + batch));
-        return Messages.parse(SnapshotDraft.parser(), store.readWhole(object.sized()))
-                .getAddList();
     }
 
     private void createUnlessPresent(TenantAccount tenant, List<String> levels, Map<String, String> properties) {

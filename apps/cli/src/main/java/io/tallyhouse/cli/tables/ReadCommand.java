@@ -5,7 +5,7 @@ import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.TenantOptions;
 import io.tallyhouse.client.FileListing;
 import io.tallyhouse.client.Pin;
-import io.tallyhouse.client.Records;
+import io.tallyhouse.data.parquet.Records;
 import java.io.IOException;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.io.CloseableIterable;

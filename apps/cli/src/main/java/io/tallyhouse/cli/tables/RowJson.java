@@ -3,8 +3,8 @@ package io.tallyhouse.cli.tables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Preconditions;
-import io.tallyhouse.client.Records;
 import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.data.parquet.Records;
 import io.tallyhouse.data.parquet.Struct;
 import io.tallyhouse.ingest.rows.ExactValues;
 import io.tallyhouse.ingest.text.Event;

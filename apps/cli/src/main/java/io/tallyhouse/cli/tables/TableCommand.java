@@ -8,6 +8,7 @@ import io.tallyhouse.cli.TenantOptions;
 import io.tallyhouse.cli.UnfinishedException;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,8 @@ import picocli.CommandLine.Parameters;
             "  tallyhouse table files web.views --where 'at>=2027-01-05T00:00:00Z'"
         })
 public final class TableCommand extends ClientCommand {
+    private static final int MAX_COUNTS = 5;
+
     @Mixin
     TenantOptions options;
 
@@ -128,20 +131,33 @@ public final class TableCommand extends ClientCommand {
         }
         options.onTable(name, table -> {
             long restoredId = snapshot.id(table);
-            long discarded = consents ? 0 : commitsAfter(table, restoredId);
+            printSnapshotId(consents ? table.restore(restoredId) : restoreOverOneCommit(table, restoredId));
+        });
+    }
+
+    /** A commit that lands after the count is counted in the next round. */
+    private static long restoreOverOneCommit(Table table, long restoredId) {
+        for (int round = 1; ; round++) {
+            long headId = table.head().snapshotId();
+            long discarded = commitsBetween(table, restoredId, headId);
             if (discarded > 1) {
                 throw Failure.INVALID.because(
                         "restoring snapshot %d would discard the %d commits that came after it; add --yes if you mean that"
                                 .formatted(restoredId, discarded));
             }
-            printSnapshotId(table.restore(restoredId));
-        });
+            try {
+                return table.restore(restoredId, headId);
+            } catch (RequestException refusal) {
+                if (refusal.failure() != Failure.CONFLICT || round == MAX_COUNTS) {
+                    throw refusal;
+                }
+            }
+        }
     }
 
     /** Compactions change no row, and are left out unless they have expired. A snapshot that cannot be restored fails here. */
-    private static long commitsAfter(Table table, long snapshotId) {
+    private static long commitsBetween(Table table, long snapshotId, long headId) {
         var _ = table.files(snapshotId, Expressions.alwaysFalse());
-        long headId = table.head().snapshotId();
         long skipped = table.skippedSnapshotIds().subRangeSet(Range.openClosed(snapshotId, headId)).asRanges().stream()
                 .map(ids -> ids.canonical(DiscreteDomain.longs()))
                 .mapToLong(ids -> ids.upperEndpoint() - ids.lowerEndpoint())

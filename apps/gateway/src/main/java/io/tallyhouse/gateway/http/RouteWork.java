@@ -29,7 +29,7 @@ final class RouteWork {
         return switch (last) {
             case "commits" -> Work.COMMIT;
             case "{table}" -> method.equals(HttpMethod.POST) ? Work.ENGINE_COMMIT : Work.DDL;
-            case "restore", "remove-partitions" -> Work.RESTORE;
+            case "restore", "remove-partitions", "undrop" -> Work.RESTORE;
             case "events" -> Work.INGEST;
             case "files" -> Work.FILE;
             case "plan", "tasks" -> Work.LISTING;

@@ -30,6 +30,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** A table's snapshots, the files of any one of them, and going back to one. */
 public record HistoryRoutes(Backend backend, Paging paging, FilePageJson files) implements RouteSet {
@@ -108,7 +109,9 @@ public record HistoryRoutes(Backend backend, Paging paging, FilePageJson files) 
     }
 
     private Response restore(Request request) {
-        SnapshotChoice choice = SnapshotChoice.inBody(new Fields(request.json()));
+        Fields body = new Fields(request.json());
+        SnapshotChoice choice = SnapshotChoice.inBody(body, "base-snapshot-id");
+        OptionalLong overId = body.optionalCount("base-snapshot-id");
         if (choice.isHead()) {
             throw Failure.INVALID.because("a restore needs a snapshot-id, timestamp-ms or tag");
         }
@@ -124,7 +127,7 @@ public record HistoryRoutes(Backend backend, Paging paging, FilePageJson files) 
         try {
             return CommitRoutes.landed(SnapshotChoice.following(
                     () -> choice.resolve(tables(), table).orElseThrow(),
-                    snapshotId -> commits.restore(table, snapshotId, keys)));
+                    snapshotId -> commits.restore(table, snapshotId, overId, keys)));
         } catch (RequestException refusal) {
             // The table may have been renamed, or the tag removed, since the first attempt.
             return CommitRoutes.landed(commits.firstAnswerOrRefuse(table, keys, refusal));

@@ -113,6 +113,7 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
     private TableId droppedTable(Request request, Optional<String> uuid) {
         backend.require(Change.UNDROP);
         TableName name = request.tableName();
+        UndropRoutes.requireGrant(backend, request, name);
         return (uuid.isPresent()
                         ? request.tenant().tableWithUuid(uuid.get())
                         : backend.home().names().lastDropped(request.tenant(), name))

@@ -65,8 +65,16 @@ public interface Commits {
     /** Holds no list of the files. Its snapshot must stay retained or pinned meanwhile. */
     CommitResult removePartitions(TableRef table, PartitionRemoval removal);
 
-    /** Makes a new snapshot that holds the files of a readable one. */
-    CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys);
+    /**
+     * Makes a new snapshot that holds the files of a readable one.
+     *
+     * @param overId if given, it is a {@code CONFLICT} unless that is still the head
+     */
+    CommitResult restore(TableRef table, long snapshotId, OptionalLong overId, List<RequestKey> keys);
+
+    default CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
+        return restore(table, snapshotId, OptionalLong.empty(), keys);
+    }
 
     /**
      * Makes new snapshots wait, but for restores and replacements of the table. A duration of zero lets them go on.

@@ -38,6 +38,9 @@ public interface Tables {
     /** The same page, for a caller that need not parse it. */
     List<ByteString> encodedSnapshots(TableRef table, long afterId, int limit);
 
+    /** A page of the ids of events that count at the head, from this digest on: see {@link Deduplication}. */
+    EventIdPage eventIds(TableId table, ByteString from);
+
     /** The imports on which a snapshot builds, and the restores and the emptying among them: newest first, even if expired. */
     List<Snapshot> imports(TableRef table, long throughId, int limit);
 

@@ -64,6 +64,11 @@ public enum Change {
     PACED_SPLITS(Level.SEVEN, "slowing the writers that outrun a split"),
     DELETES_AWAIT_CHECKPOINTS(Level.SEVEN, "holding deletes back while a backup takes its checkpoints"),
     RECOUNTED_SIZES(Level.SEVEN, "counting tenants' sizes again after a rebuild"),
+    COPIED_HISTORY(
+            Level.SEVEN,
+            "a table's copy taking over its events' ids, and numbering its snapshots above the original's"),
+    KEPT_DROPS_UNCAPPED(Level.SEVEN, "keeping the rows of every drop"),
+    DOUBTED_GRANTS(Level.SEVEN, "noting a granted name that a kept drop had as the other kind"),
     ;
 
     private final Level level;

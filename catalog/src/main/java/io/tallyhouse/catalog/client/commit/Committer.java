@@ -141,7 +141,7 @@ public final class Committer implements Commits {
     }
 
     @Override
-    public CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
+    public CommitResult restore(TableRef table, long snapshotId, OptionalLong overId, List<RequestKey> keys) {
         return firstAnswer(table.id(), keys).orElseGet(() -> {
             // A copy that is to be refused must not wait for one that began earlier.
             var _ = tables.snapshot(table, snapshotId);
@@ -150,7 +150,12 @@ public final class Committer implements Commits {
                     snapshotId,
                     keys,
                     () -> new Restore(shards, tables, pins, random, othersCommit)
-                            .run(table, snapshotId, keys, new WriterPause(pause -> pauseWriters(table.id(), pause))));
+                            .run(
+                                    table,
+                                    snapshotId,
+                                    overId,
+                                    keys,
+                                    new WriterPause(pause -> pauseWriters(table.id(), pause))));
         });
     }
 

@@ -48,11 +48,15 @@ final class Restore {
         this.othersCommit = othersCommit;
     }
 
-    CommitResult run(TableRef table, long snapshotId, List<RequestKey> keys, WriterPause pause) {
+    CommitResult run(TableRef table, long snapshotId, OptionalLong overId, List<RequestKey> keys, WriterPause pause) {
         Pin pinned = pins.pin(table, OptionalLong.of(snapshotId), Comparators.min(LEASE, pins.longestLife()));
         try (pause) {
             for (int attempt = 1; ; attempt++) {
                 Head now = pause.beforeAttempt().orElseGet(() -> tables.head(table));
+                if (overId.orElse(now.getSnapshotId()) != now.getSnapshotId()) {
+                    throw Failure.CONFLICT.because("the restore is based on snapshot %d, but the table is at %d"
+                            .formatted(overId.getAsLong(), now.getSnapshotId()));
+                }
                 try {
                     return attempt(table, pinned, now, keys);
                 } catch (RequestException refused) {

@@ -111,7 +111,7 @@ public final class HomeNames implements Names {
             DefinitionChange first = definition.apply(table);
             return new Step(
                     table,
-                    change -> lifecycle.create(
+                    (change, _) -> lifecycle.create(
                             table, Optional.of(name), kind == Kind.VIEW, first, change.getDeadlineMs()));
         });
     }
@@ -228,21 +228,48 @@ public final class HomeNames implements Names {
                     since -> DropTerms.requireUnchanged(lifecycle.naming(table).snapshotId(), since));
             return new Step(
                     table,
-                    change -> lifecycle.drop(
+                    (change, before) -> lifecycle.drop(
                             table,
                             change.getNameVersion(),
                             change.getDeadlineMs(),
-                            unchangedSince,
-                            change.getKeptMs() > 0));
+                            // It may keep nothing only if the table is still as empty.
+                            change.getHadNoRow()
+                                    ? OptionalLong.of(
+                                            Math.min(before.snapshotId(), unchangedSince.orElse(Long.MAX_VALUE)))
+                                    : unchangedSince,
+                            Duration.ofMillis(change.getKeptMs())));
         });
     }
 
     @Override
     public Optional<TableId> lastDropped(TenantAccount tenant, TableName name) {
         NameRules.check(name);
+        // A drop is acknowledged even if its settlement fails.
+        var _ = settler.unblocked(tenant.homeShard(), () -> {
+            HomeReply.Builder reply = HomeReply.newBuilder();
+            shards
+                    .query(
+                            tenant,
+                            HomeQuery.newBuilder()
+                                    .setName(NameLookup.newBuilder().setName(name)))
+                    .getNameRowsList()
+                    .stream()
+                    .filter(row -> row.getPending().getDrops())
+                    .forEach(row -> reply.setBlocker(row.getPending()));
+            return reply.build();
+        });
         return shards.query(tenant, HomeQuery.newBuilder().setLastDropped(name)).getNameRowsList().stream()
                 .map(row -> TableHandles.id(tenant.id(), row.getTable()))
                 .findAny();
+    }
+
+    @Override
+    public boolean isGrantInDoubt(TenantAccount tenant, List<String> path) {
+        return shards.query(
+                        tenant,
+                        HomeQuery.newBuilder()
+                                .setGrantInDoubt(Listing.newBuilder().addAllNamespace(path)))
+                .getMore();
     }
 
     @Override
@@ -254,7 +281,8 @@ public final class HomeNames implements Names {
     private Step renaming(TableId table) {
         return new Step(
                 table,
-                change -> lifecycle.rename(table, change.getNameVersion(), change.getTo(), change.getDeadlineMs()));
+                (change, _) ->
+                        lifecycle.rename(table, change.getNameVersion(), change.getTo(), change.getDeadlineMs()));
     }
 
     /** A new id, on a shard that knows the tenant's retention before the table can expire anything. */

@@ -13,7 +13,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -21,8 +21,8 @@ import java.util.function.Supplier;
 public record NameChanges(HomeShards shards, TableLifecycle lifecycle, Settler settler) {
     private static final int MAX_ATTEMPTS = 10;
 
-    /** The step that the table's shard takes, given the reserved change. */
-    record Step(TableId table, Consumer<NameChange> apply) {}
+    /** The step that the table's shard takes, given the reserved change and what was read before it was reserved. */
+    record Step(TableId table, BiConsumer<NameChange, Naming> apply) {}
 
     /**
      * @param reservation a reserve command that lacks the table, its version and the deadline
@@ -30,6 +30,7 @@ public record NameChanges(HomeShards shards, TableLifecycle lifecycle, Settler s
      * @return the table that was changed, now or by the first request with this key
      */
     TableId run(TenantAccount tenant, HomeCommand.Builder reservation, Function<TableHandle, Step> plan) {
+        long keptMs = reservation.getReserve().getKeptMs();
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
             HomeReply rehearsed = rehearse(tenant, reservation);
             if (rehearsed.getReplayed()) {
@@ -49,14 +50,12 @@ public record NameChanges(HomeShards shards, TableLifecycle lifecycle, Settler s
                             .setSerial(step.table().serial()))
                     .setNameVersion(change.hasFrom() ? before.version() : 0)
                     .setDeadlineMs(before.logTimeMs() + Settler.STEP_DEADLINE.toMillis());
-            if (before.snapshotId() == 0 && change.getKeptMs() > 0) {
-                change.clearKeptMs().setHadNoRow(true);
-            }
+            change.setHadNoRow(keptMs > 0 && before.neverHadARow()).setKeptMs(change.getHadNoRow() ? 0 : keptMs);
             HomeReply reply = changingNothing(() -> shards.propose(tenant.homeShard(), reservation));
             if (reply.getReplayed()) {
                 return TableHandles.id(tenant.id(), reply.getTable());
             }
-            if (reply.hasReserved() && takeEffect(tenant, reply.getReserved(), step)) {
+            if (reply.hasReserved() && takeEffect(tenant, reply.getReserved(), before, step)) {
                 return step.table();
             }
         }
@@ -91,9 +90,9 @@ public record NameChanges(HomeShards shards, TableLifecycle lifecycle, Settler s
     }
 
     /** False if the step came too late, or after another change to the table, and may be tried afresh. */
-    private boolean takeEffect(TenantAccount tenant, NameChange change, Step step) {
+    private boolean takeEffect(TenantAccount tenant, NameChange change, Naming before, Step step) {
         try {
-            step.apply().accept(change);
+            step.apply().accept(change, before);
         } catch (RequestException failure) {
             if (failure.failure() != Failure.UNKNOWN) {
                 settler.settle(tenant.homeShard(), change, false);

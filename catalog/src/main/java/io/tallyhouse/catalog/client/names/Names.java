@@ -115,6 +115,9 @@ public interface Names {
     /** The last table that was dropped under this name with its rows kept, unless their time is over. */
     Optional<TableId> lastDropped(TenantAccount tenant, TableName name);
 
+    /** Whether a grant of just this path has meant a namespace while a dropped table had it, or the reverse. */
+    boolean isGrantInDoubt(TenantAccount tenant, List<String> path);
+
     default void drop(
             TenantAccount tenant,
             Kind kind,

@@ -17,6 +17,8 @@ import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.upgrade.Change;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -77,8 +79,11 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
     }
 
     @Override
-    public void drop(TableId table, long nameVersion, long deadlineMs, OptionalLong unchangedSince, boolean keepsRows) {
-        TableCommand.Rename.Builder drop = nameChange(nameVersion, deadlineMs).setKeepsRows(keepsRows);
+    public void drop(TableId table, long nameVersion, long deadlineMs, OptionalLong unchangedSince, Duration kept) {
+        TableCommand.Rename.Builder drop = nameChange(nameVersion, deadlineMs).setKeepsRows(kept.isPositive());
+        if (shards.has(Change.KEPT_DROPS_UNCAPPED)) {
+            drop.setKeptMs(kept.toMillis());
+        }
         unchangedSince.ifPresent(drop::setUnchangedSince);
         shards.execute(command(target(table)).setRename(drop));
     }
@@ -165,6 +170,7 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
                 head.getIsView(),
                 reply.getTimeMs(),
                 reply.getIdFloor(),
-                head.getSnapshotId());
+                head.getSnapshotId(),
+                head.getSnapshotId() == 0 || reply.getNeverHadARow());
     }
 }

@@ -20,6 +20,7 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.EditCheck;
 import io.tallyhouse.model.catalog.EncodedFilePage;
+import io.tallyhouse.model.catalog.EventIdPage;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FilePages;
 import io.tallyhouse.model.catalog.FileScan;
@@ -172,6 +173,11 @@ public final class ShardTables implements Tables {
     public List<Snapshot> imports(TableRef table, long throughId, int limit) {
         return StoredMessages.snapshots(shards.read(query(target(table))
                 .setImports(TableQuery.Page.newBuilder().setFrom(throughId).setLimit(limit))));
+    }
+
+    @Override
+    public EventIdPage eventIds(TableId table, ByteString from) {
+        return shards.read(query(target(table)).setEventIdsFrom(from)).getEventIds();
     }
 
     private TableReply snapshotPage(TableRef table, long afterId, int limit) {

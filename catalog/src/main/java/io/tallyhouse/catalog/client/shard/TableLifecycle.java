@@ -5,6 +5,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,9 +21,16 @@ public interface TableLifecycle {
      * @param name empty if the table is absent, staged or dropped
      * @param version zero if it is absent or staged; each naming, rename and drop adds one
      * @param shardEra differs after each rebuild of the table's shard
+     * @param neverHadARow as of that snapshot
      */
     record Naming(
-            Optional<TableName> name, long version, boolean view, long logTimeMs, long shardEra, long snapshotId) {}
+            Optional<TableName> name,
+            long version,
+            boolean view,
+            long logTimeMs,
+            long shardEra,
+            long snapshotId,
+            boolean neverHadARow) {}
 
     record OtherRetention(long version, Retention retention) {}
 
@@ -48,10 +56,10 @@ public interface TableLifecycle {
     void rename(TableId table, long nameVersion, TableName to, long deadlineMs);
 
     /** {@code FORBIDDEN} if the table is protected, and {@code CONFLICT} if it has a later snapshot than the one given. */
-    void drop(TableId table, long nameVersion, long deadlineMs, OptionalLong unchangedSince, boolean keepsRows);
+    void drop(TableId table, long nameVersion, long deadlineMs, OptionalLong unchangedSince, Duration kept);
 
     default void drop(TableId table, long nameVersion, long deadlineMs, OptionalLong unchangedSince) {
-        drop(table, nameVersion, deadlineMs, unchangedSince, false);
+        drop(table, nameVersion, deadlineMs, unchangedSince, Duration.ZERO);
     }
 
     /**

@@ -293,6 +293,7 @@ public final class CommitApplier {
         columns.store(table);
         if (added.isEmpty()) {
             RequestKeys.rememberAlone(table, commit.getKeysList());
+            EventIds.adopt(table, commit.getCopiedEventIdsList());
         }
         commit.getRenderingsList().forEach(draft -> RenderingRows.write(table, draft));
         Expiry.afterCommit(

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.machine.commit;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.machine.files.TableEdit;
 import io.tallyhouse.catalog.machine.files.TableView;
@@ -13,6 +14,8 @@ import io.tallyhouse.catalog.protocol.tables.EventIdRow;
 import io.tallyhouse.catalog.protocol.tables.EventIdsHead;
 import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.CountedEventId;
+import io.tallyhouse.model.catalog.EventIdPage;
 import io.tallyhouse.model.upgrade.Change;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +34,7 @@ public final class EventIds {
     private static final int LOOKS_PER_STAGED_ID = 4;
 
     private static final int ROWS_PER_UNIT = 8;
+    private static final int PAGE_ROWS = 2048;
 
     /** It bounds the row of an event that is discarded and replayed without end. */
     private static final int MAX_EARLIER_LANDINGS = 100;
@@ -42,6 +46,37 @@ public final class EventIds {
         return reply.getKnownEventIdsCount() > 0 && table.has(Change.EVENT_ID_LANDINGS)
                 ? reply.setEventIdsAsOf(table.head().getSnapshotId())
                 : reply;
+    }
+
+    /** Those that count, for a copy of the table, whose shard has another log time. */
+    public static EventIdPage page(TableView table, ByteString from) {
+        EventIdPage.Builder page = EventIdPage.newBuilder();
+        Discards discards = new Discards(table);
+        List<ScannedRow> rows =
+                table.take(key(table, from).bytes(), table.key(RowKind.EVENT_ID).end(), PAGE_ROWS + 1);
+        for (ScannedRow row : Iterables.limit(rows, PAGE_ROWS)) {
+            inWindow(table, StoredMessages.parse(EventIdRow.parser(), row.value()))
+                    .filter(landing -> discards.spare(landing.getSnapshotId()))
+                    .findFirst()
+                    .ifPresent(landing -> page.addIdsBuilder()
+                            .setDigest(ByteString.copyFrom(row.suffix()))
+                            .setUntilWallMs(table.now.wallTimeMs() + landing.getUntilMs() - table.now.logTimeMs()));
+        }
+        if (rows.size() > PAGE_ROWS) {
+            page.setNext(ByteString.copyFrom(rows.getLast().suffix()));
+        }
+        return page.build();
+    }
+
+    static void adopt(TableEdit table, List<CountedEventId> ids) {
+        for (CountedEventId id : ids) {
+            long leftMs = id.getUntilWallMs() - table.now.wallTimeMs();
+            long longestMs = Math.max(leftMs, table.row.getEventIds().getWindowMs());
+            if (leftMs > 0) {
+                remember(table, List.of(id.getDigest()), table.nextSnapshotId(), leftMs);
+                table.row.getEventIdsBuilder().setWindowMs(longestMs);
+            }
+        }
     }
 
     static void requireUnknown(TableView table, List<ByteString> digests) {

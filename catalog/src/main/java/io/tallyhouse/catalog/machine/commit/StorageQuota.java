@@ -2,7 +2,6 @@ package io.tallyhouse.catalog.machine.commit;
 
 import io.tallyhouse.catalog.protocol.Metered;
 import io.tallyhouse.catalog.protocol.tables.CommitHeader;
-import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Totals;
 import java.util.List;
@@ -27,9 +26,7 @@ final class StorageQuota {
             }
         }
         if (gained > 0) {
-            throw Failure.FORBIDDEN.because(
-                    "this tenant is at its limit '%s' of %d, so it cannot add rows. Delete rows, drop tables, or have the limit raised"
-                            .formatted(Metered.STORED_BYTES, header.getReachedQuotaBytes()));
+            throw Metered.storageRefusal(header.getReachedQuotaBytes());
         }
     }
 }

@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.machine.retention.Chores;
 import io.tallyhouse.catalog.machine.retention.DefinitionVersions;
 import io.tallyhouse.catalog.machine.retention.Leases;
 import io.tallyhouse.catalog.machine.retention.TableTimers;
+import io.tallyhouse.catalog.machine.rows.Rebuilds;
 import io.tallyhouse.catalog.machine.rows.TableRows;
 import io.tallyhouse.catalog.protocol.CommandRules;
 import io.tallyhouse.catalog.protocol.DropTerms;
@@ -17,6 +18,7 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DropProtection;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableState;
+import io.tallyhouse.model.upgrade.Change;
 
 /** The moments at which a table is created, renamed and dropped. */
 public final class TableNaming {
@@ -35,6 +37,9 @@ public final class TableNaming {
         table.editHead().setIsView(create.getView()).setUpdatedAtMs(table.now.wallTimeMs());
         table.row.setNameDeadlineMs(create.getDeadlineMs());
         DefinitionVersions.write(table, create.getDefinition(), create.getOptions());
+        if (create.getDefinition().getSkipsIdsThrough() > 0 && table.has(Change.COPIED_HISTORY)) {
+            Rebuilds.skipIds(create.getDefinition().getSkipsIdsThrough(), table.row);
+        }
         if (create.hasName()) {
             name(table, create.getName());
         } else {
@@ -68,7 +73,7 @@ public final class TableNaming {
             name(table, rename.getTo());
         } else {
             if (rename.getKeepsRows()) {
-                Leases.keepPastDrop(table);
+                Leases.keepPastDrop(table, rename.getKeptMs() > 0 ? rename.getKeptMs() : table.policy.getHoldMs());
             }
             drop(table);
         }

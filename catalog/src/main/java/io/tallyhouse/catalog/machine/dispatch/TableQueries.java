@@ -27,6 +27,7 @@ import io.tallyhouse.catalog.machine.rows.Censuses;
 import io.tallyhouse.catalog.machine.rows.PageBudget;
 import io.tallyhouse.catalog.machine.rows.Rebuilds;
 import io.tallyhouse.catalog.machine.rows.RowKind;
+import io.tallyhouse.catalog.machine.rows.ShardLevel;
 import io.tallyhouse.catalog.machine.rows.ShardMeters;
 import io.tallyhouse.catalog.machine.rows.ShardTenants;
 import io.tallyhouse.catalog.machine.rows.TableRows;
@@ -94,7 +95,15 @@ final class TableQueries {
         TableReply.Builder reply = TableReply.newBuilder()
                 .setTimeMs(now.logTimeMs())
                 .setIdFloor(Rebuilds.floor(Censuses.read(rows)).value());
-        return stored == null ? reply : reply.setHead(stored.getHead());
+        if (stored == null) {
+            return reply;
+        }
+        if (stored.getHead().getTotals().getRecords() == 0
+                && stored.getLastDataRemoval() == 0
+                && ShardLevel.of(rows).has(Change.KEPT_DROPS_UNCAPPED)) {
+            reply.setNeverHadARow(true);
+        }
+        return reply.setHead(stored.getHead());
     }
 
     static TableDescription describe(TableView table) {
@@ -152,6 +161,7 @@ final class TableQueries {
             }
             case KNOWN_EVENT_IDS ->
                 EventIds.answer(table, query.getKnownEventIds().getDigestsList());
+            case EVENT_IDS_FROM -> reply.setEventIds(EventIds.page(table, query.getEventIdsFrom()));
             case PIN -> reply.setPin(Leases.find(table, query.getPin()));
             case HOLD -> held(table, query.getHold());
             case ALLOW_WRITES_MS ->

@@ -11,7 +11,7 @@ public record NewerRows(long afterSnapshot) implements FileChoice {
     public static NewerRows of(TableView table, long afterSnapshot) {
         if (table.snapshotIds().isSkipped(afterSnapshot)) {
             throw Failure.INVALID.because(
-                    "cannot tell which rows came after snapshot %d, which was lost when the catalog went back to an older copy; read all rows again"
+                    "cannot tell which rows came after snapshot %d, since this table is a copy, or the catalog went back to one; read all rows again"
                             .formatted(afterSnapshot));
         }
         if (afterSnapshot < table.row.getLastRenumbering()) {

@@ -33,6 +33,7 @@ public final class HomeKeys {
     private static final int DROP_HORIZON = 0x91;
     private static final int KEPT_DROP = 0x9A;
     private static final int KEPT_DROP_COUNT = 0x9B;
+    private static final int DOUBTED_GRANT = 0x9C;
 
     private static final int LAST_TENANT = 0xC0;
     private static final int REGISTRATION = 0xC1;
@@ -101,6 +102,18 @@ public final class HomeKeys {
 
     static byte[] keptDrop(int tenant, TableName name) {
         return append(within(start(tenant, KEPT_DROP), name.getNamespaceList()), name.getName());
+    }
+
+    /** Of the names that are in a namespace, or so many levels below it. */
+    static byte[] keptDropsIn(int tenant, List<String> namespace, int levelsBelow) {
+        byte[] start = start(tenant, KEPT_DROP);
+        byte[] prefix = within(start, namespace);
+        prefix[start.length] = (byte) (namespace.size() + levelsBelow);
+        return prefix;
+    }
+
+    static byte[] doubtedGrant(int tenant, List<String> path) {
+        return within(start(tenant, DOUBTED_GRANT), path);
     }
 
     static byte[] keptDropCount(int tenant) {

@@ -58,7 +58,9 @@ public final class HomeMachine implements StateMachine {
 
     private static HomeReply runOnce(HomeCommand command, LogPosition position, WritableRows rows) {
         try {
-            return run(command, position, rows);
+            HomeReply reply = run(command, position, rows);
+            GrantedNames.noteDoubts(command, rows);
+            return reply;
         } catch (RequestException refusal) {
             // A deleted tenant or a revoked credential must gain no rows, and a wait is no answer.
             return NewTenants.isWait(refusal)
@@ -174,6 +176,8 @@ public final class HomeMachine implements StateMachine {
             case STEADY_NAMES -> RenameRows.list(tenant, query.getSteadyNames(), position, rows);
             case FORMER_TABLES -> KeyRows.formerTables(tenant, query.getFormerTables(), rows);
             case LAST_DROPPED -> KeptDrops.last(tenant, query.getLastDropped(), rows);
+            case GRANT_IN_DOUBT ->
+                GrantedNames.isInDoubt(tenant, query.getGrantInDoubt().getNamespaceList(), rows);
             case WAS_DROPPED -> DropRows.wasDropped(tenant, query.getWasDropped(), rows);
             case REFUSED_POST -> RefusedPostRows.find(tenant, query.getRefusedPost(), rows);
             case REVIEW_WANTED -> ReviewRows.wanted(rows);

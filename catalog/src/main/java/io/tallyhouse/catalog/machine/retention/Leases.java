@@ -27,9 +27,9 @@ public final class Leases {
     private Leases() {}
 
     /** Holds the head as an engine's load does, so that a drop costs no more than one after a load always has. */
-    public static void keepPastDrop(TableEdit table) {
-        hold(table, HoldRequest.getDefaultInstance());
-        table.row.getTombstoneBuilder().setKeptUntilMs(table.now.logTimeMs() + table.policy.getHoldMs());
+    public static void keepPastDrop(TableEdit table, long keptMs) {
+        hold(table, HoldRequest.getDefaultInstance(), keptMs);
+        table.row.getTombstoneBuilder().setKeptUntilMs(table.now.logTimeMs() + keptMs);
     }
 
     public static Pin take(TableEdit table, TableCommand.TakePin request) {
@@ -122,11 +122,15 @@ public final class Leases {
     }
 
     public static void hold(TableEdit table, HoldRequest request) {
+        hold(table, request, table.policy.getHoldMs());
+    }
+
+    private static void hold(TableEdit table, HoldRequest request, long holdMs) {
         if (isHeld(table, request)) {
             return;
         }
         long snapshotId = snapshotOf(table, request);
-        long leaseMs = withMargin(table.policy.getHoldMs(), 2);
+        long leaseMs = withMargin(holdMs, 2);
         PinRow hold = stored(table, holdNumber(snapshotId));
         if (hold == null) {
             PinRow.Builder pin = PinRow.newBuilder().setSnapshotId(snapshotId);

@@ -55,15 +55,20 @@ public final class Rebuilds {
         row.setLastPinNumber(Math.max(row.getLastPinNumber(), floor));
         // A commit that is landing has written its ids, and held the same ones in the lost commands.
         if (row.getLandingStage() == 0) {
-            Head.Builder head = row.getHeadBuilder();
-            if (row.getStoredDefinitionVersion() == 0) {
-                row.setStoredDefinitionVersion(head.getDefinitionVersion());
-            }
-            List<IdGap> gaps =
-                    IdLine.of(head).skipping(head.getSnapshotId(), floor).gaps();
-            // Clients and caches know a version by its number, and must learn of the gap.
-            head.clearGaps().addAllGaps(gaps).setDefinitionVersion(floor).setMetadataVersion(floor);
+            skipIds(floor, row);
             row.setIdFloor(floor);
         }
+    }
+
+    /** Makes the table's next snapshot and definition follow this id. */
+    public static void skipIds(long through, TableRow.Builder row) {
+        Head.Builder head = row.getHeadBuilder();
+        if (row.getStoredDefinitionVersion() == 0) {
+            row.setStoredDefinitionVersion(head.getDefinitionVersion());
+        }
+        List<IdGap> gaps =
+                IdLine.of(head).skipping(head.getSnapshotId(), through).gaps();
+        // Clients and caches know a version by its number, and must learn of the gap.
+        head.clearGaps().addAllGaps(gaps).setDefinitionVersion(through).setMetadataVersion(through);
     }
 }

@@ -15,6 +15,7 @@ import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.client.Access;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Events;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.FileMetadata;
@@ -103,6 +105,25 @@ class PartialRestoreIT {
     }
 
     @Test
+    void aCopyKnowsItsEventsIdsAndTakesNoOffsetOfTheOriginal() {
+        sql(tenant, "CREATE TABLE t (id INTEGER) WITH ('dedupe.key' = 'id')");
+        Events events = tenant.table(name("t")).events();
+        events.post("id\n1\n2\n");
+        sql(tenant, "TRUNCATE t");
+        events.post(IntStream.range(2, 2500).mapToObj("{\"id\": %d}"::formatted).collect(Collectors.joining()));
+        backUp();
+        long offset = events.post("id\n0\n").snapshotId();
+
+        restoreTable("app.t", "app.copy").json();
+
+        String all =
+                IntStream.range(0, 2500).mapToObj("{\"id\": %d}"::formatted).collect(Collectors.joining());
+        assertThat(tenant.table(name("copy")).events().post(all).rows()).isEqualTo(2);
+        assertThatThrownBy(() -> sql(tenant, "SELECT id FROM copy WHERE _last_updated_sequence_number > " + offset))
+                .hasMessageContaining("this table is a copy");
+    }
+
+    @Test
     void postedFilesComeBackFromPacksAndFromTheBuffer() throws Exception {
         Table table = BackupCase.uncompacted(tenant, "posted");
         List<Long> ids = Clicks.postPackedAndBuffered(CLUSTER, table);
@@ -130,7 +151,7 @@ class PartialRestoreIT {
         restoreTable("app.clicks", "app.copy").json();
 
         assertThat(sql(tenant, "SELECT count(*) FROM copy")).containsExactly("[501]");
-        assertThat(sql(tenant, "SELECT count(*) FROM copy AT (VERSION => 1)")).containsExactly("[501]");
+        assertThat(tenant.table(name("copy")).snapshots()).hasSize(1);
     }
 
     @Test

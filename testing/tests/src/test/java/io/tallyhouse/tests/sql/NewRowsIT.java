@@ -3,19 +3,25 @@ package io.tallyhouse.tests.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.FileListing;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.Summaries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -210,11 +216,74 @@ class NewRowsIT extends SqlTest {
     }
 
     @Test
+    void anUndroppedTableKeepsItsFilesFormerNamesAndIdsButNoOffsetInItPasses() {
+        Schema columns = new Schema(
+                Types.NestedField.optional(1, "id", Types.LongType.get()),
+                Types.NestedField.optional(2, "plan", Types.StringType.get()),
+                Types.NestedField.optional(3, "email", Types.StringType.get()),
+                Types.NestedField.optional(4, "trace", Types.FixedType.ofLength(2)));
+        tenant.createTable(
+                name("t"),
+                columns,
+                PartitionSpec.unpartitioned(),
+                Map.of("dedupe.key", "id", "compaction.enabled", "false"));
+        String event = "{\"id\": %d, \"plan\": \"pro\"}";
+        table("t").events().post(event.formatted(1));
+        table("t").events().post(event.formatted(2));
+        run("ALTER TABLE t RENAME COLUMN plan TO tier");
+        run("ALTER TABLE t DROP COLUMN email");
+        run("DROP TABLE t");
+
+        assertThat(run("UNDROP TABLE t").rows()).isEqualTo(2);
+
+        assertThat(table("t").files().paths())
+                .as("copied, and not written anew")
+                .hasSize(2);
+        assertThat(table("t")
+                        .events()
+                        .post(event.formatted(2) + event.formatted(3))
+                        .rows())
+                .isOne();
+        assertFails(
+                Failure.INVALID,
+                "its column was dropped",
+                () -> table("t").events().post("id,email\n4,a@b\n"));
+        assertRows("FROM t", "1|pro|null", "2|pro|null", "3|pro|null");
+        assertRefused(Failure.INVALID, "this table is a copy", NUMBERS + " WHERE _last_updated_sequence_number > 1");
+        assertRows(NUMBERS + " WHERE _last_updated_sequence_number > 3", "3|4");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            app.pay   | CREATE SCHEMA app.pay                         | DROP SCHEMA app.pay
+            app.pay.t | DROP SCHEMA app.pay; CREATE VIEW app.pay AS SELECT 1 | DROP VIEW app.pay
+            """)
+    void aGrantForTheOtherKindOfNameOpensNoDroppedTable(String secret, String takeName, String giveItUp) {
+        if (secret.endsWith(".t")) {
+            run("CREATE SCHEMA app.pay");
+        }
+        run("CREATE TABLE %s AS SELECT 1 AS salary".formatted(secret));
+        run("DROP TABLE " + secret);
+        Splitter.on(';').split(takeName).forEach(this::run);
+        Tenant narrow = CLUSTER.client()
+                .tenant(tenant.access().create("narrow", TenantRole.WRITE, "write:app.pay", "write:app.mine"));
+        Tenant wide = CLUSTER.client().tenant(tenant.access().create("wide", TenantRole.WRITE, "write:app"));
+        String undrop = "UNDROP TABLE %s AS app.mine".formatted(secret);
+
+        assertFails(Failure.FORBIDDEN, "was meant for", () -> engine.run(narrow, undrop));
+        engine.run(narrow, giveItUp);
+        assertFails(Failure.FORBIDDEN, "was meant for", () -> engine.run(narrow, undrop));
+        assertThat(engine.run(wide, undrop).rows()).isOne();
+    }
+
+    @Test
     void anEarlierTableDoesNotPassForOneThatWasPurged() {
         run("CREATE TABLE t AS SELECT 'first' AS id");
         Table first = table("t");
         run("DROP TABLE t");
         run("CREATE TABLE t (id TEXT)");
+        run("DROP TABLE t");
+        run("CREATE TABLE t AS SELECT 'none' AS id WHERE false");
         run("DROP TABLE t");
         run("CREATE VIEW t AS SELECT 1 AS id");
         run("DROP VIEW t");

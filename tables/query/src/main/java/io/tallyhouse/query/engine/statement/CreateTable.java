@@ -95,7 +95,8 @@ final class CreateTable {
         return StatementPlan.Write.of(mayExist ? StatementCommits.tolerating(change, Failure.ALREADY_EXISTS) : change);
     }
 
-    static Change.Builder create(StatementContext session, TableIdentifier name, NewTable wanted, String query) {
+    private static Change.Builder create(
+            StatementContext session, TableIdentifier name, NewTable wanted, String query) {
         Redefinition staged = Redefinition.stage(session.tenant(), name, wanted);
         session.load(query);
         TableWriter writer = session.writer();

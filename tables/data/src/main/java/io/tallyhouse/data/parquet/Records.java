@@ -1,10 +1,9 @@
-package io.tallyhouse.client;
+package io.tallyhouse.data.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
-import io.tallyhouse.data.parquet.Struct;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Bounds;
 import java.nio.ByteBuffer;
@@ -57,7 +56,7 @@ public final class Records {
     }
 
     /** The row with text for its strings, as filters and partitions take it. */
-    static StructLike withText(Types.StructType type, StructLike row) {
+    public static StructLike withText(Types.StructType type, StructLike row) {
         return new Struct(new AbstractList<>() {
             @Override
             public int size() {

@@ -1,8 +1,9 @@
-package io.tallyhouse.client;
+package io.tallyhouse.data.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.data.deletes.RowSource;
+import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Partitions;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.GenericDataUtil;
@@ -26,12 +28,7 @@ import org.apache.iceberg.types.TypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** An Avro or ORC file that an engine wrote, through Iceberg's reader for it. */
-public record OtherFormat(ListedFile listed, InputFile content, Schema table) implements RowSource {
-    @Override
-    public FileEntry entry() {
-        return listed.entry();
-    }
-
+public record OtherFormat(FileEntry entry, PartitionSpec spec, InputFile content, Schema table) implements RowSource {
     @Override
     public Schema keyColumns() {
         checkArgument(
@@ -60,7 +57,7 @@ public record OtherFormat(ListedFile listed, InputFile content, Schema table) im
 
     private ReadBuilder<Record, Object> reader() {
         try {
-            return FormatModelRegistry.readBuilder(listed.file().format(), Record.class, content);
+            return FormatModelRegistry.readBuilder(FileEntries.format(entry), Record.class, content);
         } catch (IllegalArgumentException noReader) {
             throw new IllegalArgumentException(
                     "it is ORC, and iceberg-orc is not on the class path; read the table with Spark or Trino, or have one of them rewrite it as Parquet",
@@ -71,7 +68,7 @@ public record OtherFormat(ListedFile listed, InputFile content, Schema table) im
     /** A file need not store the columns that its partition gives. */
     private Map<Integer, @Nullable Object> identityValues(Schema schema) {
         Map<Integer, @Nullable Object> values = new HashMap<>();
-        List<PartitionField> fields = listed.spec().fields();
+        List<PartitionField> fields = spec.fields();
         for (int position = 0; position < fields.size(); position++) {
             Type type = schema.findType(fields.get(position).sourceId());
             if (type != null && fields.get(position).transform().isIdentity()) {

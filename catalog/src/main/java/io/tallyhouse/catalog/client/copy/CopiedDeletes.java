@@ -1,18 +1,16 @@
-package io.tallyhouse.backup;
+package io.tallyhouse.catalog.client.copy;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.client.ListedFile;
-import io.tallyhouse.client.OtherFormat;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.data.deletes.RowSource;
 import io.tallyhouse.data.deletes.ScanDeletes;
+import io.tallyhouse.data.parquet.OtherFormat;
 import io.tallyhouse.data.parquet.ParquetFile;
 import io.tallyhouse.data.parquet.RowReader;
 import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.ContentFiles;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -33,20 +31,20 @@ import org.apache.iceberg.io.SeekableInputStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Works out which rows of a saved table's data files are deleted, and writes that down anew for a copy of the table. The saved
+ * Works out which rows of a table's data files are deleted, and writes that down anew for a copy of the table. Its
  * delete files cannot be copied: position deletes name their data files by location, and equality deletes by snapshot.
  */
-final class SavedDeletes implements AutoCloseable {
+final class CopiedDeletes implements AutoCloseable {
 
     private final TableId table;
     private final TableLayout layout;
-    private final SavedFiles files;
+    private final OriginalTable files;
     private final RowReader reader;
     private final ScanDeletes<FileEntry> deletes = new ScanDeletes<>(entry -> entry, this::read);
 
     record Written(FileEntry entry, ByteString content) {}
 
-    SavedDeletes(TableId table, TableLayout layout, SavedFiles files) {
+    CopiedDeletes(TableId table, TableLayout layout, OriginalTable files) {
         this.table = table;
         this.layout = layout;
         this.files = files;
@@ -98,8 +96,9 @@ final class SavedDeletes implements AutoCloseable {
                     reading.accept(parquet);
                 }
             } else {
-                ListedFile listed = new ListedFile(new ContentFiles(table, layout::spec).of(entry), spec, entry);
-                reading.accept(new OtherFormat(listed, new InMemoryInputFile(content.readAllBytes()), layout.schema()));
+
+                reading.accept(
+                        new OtherFormat(entry, spec, new InMemoryInputFile(content.readAllBytes()), layout.schema()));
             }
         } catch (IOException | IllegalArgumentException problem) {
             throw Failure.UNSUPPORTED.because(
