@@ -25,6 +25,21 @@ Before a key is put, it is cut out of its run. We first meant to keep both piece
 
 Queries run on snapshots and other threads. The set of runs is immutable, a snapshot takes the one of its moment, and nobody takes a lock. What a query finds is shared, less the keys that were put since its snapshot. Those keys form a chain that only older snapshots keep alive, and that is cut every 8,192 keys.
 
+Our first version let the writer start again whenever a scan shared a run. A checkpoint of the store has many thousands of keys, so frequent listings could have kept it from ever finishing. We saw that only on rereading, and scans now share nothing while the writer cuts.
+
+## What it gains and costs
+
+The tester's scripts ran once each, on ten cores of a machine whose load was 60 to 90, so these are not benchmarks. The table gives a neighbour's median commit in ms, on the same shard and on another.
+
+| load | before | after |
+|---|---|---|
+| queries through the queue | 84 and 12, after 3,189 queries at 31 a second | 9.6 and 9.1, after 16,000 at 205 a second |
+| the minute after deleting a tenant with 30,000 holds | 32, in the tester's run | 3.1 and 3.4 |
+| the minute after a drop with 20,000 released pins | 32, in the tester's run | 4.1 and 5.3 |
+
+A loop on one RocksDB, with 100,000 rows in its write buffer and 4,000 known runs, measured the thread's CPU time in six rounds. A scanned row took 295 to 536 ns without the new cursor and 229 to 602 with it. Opening a cursor took 3.2 to 5.1 µs either way. Announcing a put took 190 to 460 ns, which a small commit pays a few times on each replica.
+In the same program, four threads made 421,634 scans of the store's index beside 9,503 writes, and each saw exactly one write's rows.
+
 ## What it does not do
 
 **The first scan over a run still pays for all of it,** once on each replica that runs the scan, and again after a restart. So each delete costs one more step some time later, where it used to cost one in every scan. Learning at the delete would bound even that, but most deleted ranges are never scanned again, and all of them would pay.

@@ -39,8 +39,12 @@ public final class Tombstones {
         }
     }
 
-    /** The runs hold both before and after the writes between {@code written} and {@code announced}. */
-    private record State(DeadRuns runs, Puts written, Puts announced) {}
+    /**
+     * The runs hold both before and after the writes between {@code written} and {@code announced}.
+     *
+     * @param isCutting the writer is working out the next state. Scans leave this one alone, or it might never finish.
+     */
+    private record State(DeadRuns runs, Puts written, Puts announced, boolean isCutting) {}
 
     private final AtomicReference<State> state;
     private final LongConsumer skipped;
@@ -48,7 +52,7 @@ public final class Tombstones {
     /** @param skipped is told of the tombstones that scans step over */
     public Tombstones(LongConsumer skipped) {
         Puts none = new Puts(List.of(), 0);
-        this.state = new AtomicReference<>(new State(DeadRuns.NONE, none, none));
+        this.state = new AtomicReference<>(new State(DeadRuns.NONE, none, none, false));
         this.skipped = skipped;
     }
 
@@ -57,19 +61,17 @@ public final class Tombstones {
         if (putKeys.isEmpty()) {
             return;
         }
-        Puts puts = state.get().announced().followedBy(putKeys);
-        state.updateAndGet(before -> {
-            DeadRuns runs = before.runs();
-            for (byte[] key : putKeys) {
-                runs = runs.without(key, stored);
-            }
-            return new State(runs, before.written(), puts);
-        });
+        State before = state.updateAndGet(now -> new State(now.runs(), now.written(), now.announced(), true));
+        DeadRuns runs = before.runs();
+        for (byte[] key : putKeys) {
+            runs = runs.without(key, stored);
+        }
+        state.set(new State(runs, before.written(), before.announced().followedBy(putKeys), false));
     }
 
     /** Not for a write that has failed, since its keys may yet appear. */
     public void afterWrite() {
-        state.updateAndGet(before -> new State(before.runs(), before.announced(), before.announced()));
+        state.updateAndGet(before -> new State(before.runs(), before.announced(), before.announced(), false));
     }
 
     /** For the rows as they are now. See {@link View#isCurrent} if a write may be announced before they are captured. */
@@ -111,7 +113,8 @@ public final class Tombstones {
 
         void learn(byte[] from, byte[] to) {
             runs = runs.with(from, to);
-            state.updateAndGet(now -> new State(stillDead(from, to, now), now.written(), now.announced()));
+            state.updateAndGet(now ->
+                    now.isCutting() ? now : new State(stillDead(from, to, now), now.written(), now.announced(), false));
         }
 
         /** Adds what lies before and behind all the keys that have been put into the range since. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +127,30 @@ class TombstonesTest {
         assertThat(before.view().isCurrent()).isFalse();
         assertThat(beside.scan(0, END)).isEmpty();
         assertThat(now().scan(0, END)).containsExactly(500);
+    }
+
+    @Test
+    void scansThatFindRunsMeanwhileDoNotMakeAWriteBeginAgain() {
+        write(List.of(), range(0, 3000));
+        now().scan(0, 1000);
+        SortedKeys stored = now().stored();
+        AtomicInteger probes = new AtomicInteger();
+
+        tombstones.beforeWrite(List.of(Ints.toByteArray(500)), new SortedKeys() {
+            @Override
+            public Range open(byte[] from, byte[] to) {
+                return stored.open(from, to);
+            }
+
+            @Override
+            public boolean takesSteps(byte[] from, byte[] to, int steps) {
+                int first = 1000 + 100 * probes.incrementAndGet();
+                now().scan(first, first + 50);
+                return stored.takesSteps(from, to, steps);
+            }
+        });
+
+        assertThat(probes).hasValue(2);
     }
 
     @ParameterizedTest
