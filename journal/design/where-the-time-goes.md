@@ -242,6 +242,36 @@ The first version ran the plain load, which is all that it has. Its stolen cores
 
 The old version was much slower than [on another machine](measurements-0.4.md), and we do not know why. Release 0.4.0 had 5.9 to 10.7 ms and 2.2 to 2.6 ms of CPU there, so this load shows no gain since.
 
+## Release 0.6.0 inside a tick and a burst
+
+    tallyhouse bench mixed --steady --engines-together --rate 2200 --history-every 50 --stagger 8 --seconds 60 --seed 301
+
+This is `cf39d874`, run once on 14 cores, with 3,968 engines in the burst. Builds and tests filled the machine's other 18, and the host took 0.25 cores. Nothing was refused, and every answer was right.
+We read the cores' idle time every 25 ms.
+
+**The limit.** A commit needs one sync of 0.4 ms, four packets and eight wake-ups, or about 1 ms. At 0.35 ms a file, a tick's 733 writes fill the 14 cores for 30 ms. At 3 ms a visit, the burst needs 12 s of one core.
+
+| | 0.6.0 | the limit |
+|---|---|---|
+| **single requests,** typical and slowest 1% | | |
+| commit of one file | 27; 332 ms | 1 ms |
+| the commits' p99 in a typical second before the burst; in the worst 10 s | 56; 511 ms | 1 ms |
+| whole write of one file | 67; 974 ms | 2; 30 ms |
+| a reader's load with its manifest list | 142 ms; 27 s | 3 ms |
+| **engines finished:** half, 99%, the last | 16, 29.6 and 30.0 s after they began | 10 ms |
+| CPU for a native write: the nodes; the generator | 4.3; 0.65 ms | 1 ms |
+| **idle cores, of 14** | | |
+| in a tick's first 100 ms; its next 100; between ticks | 2.5; 3.4; 4.8 | 0 while work waits |
+| the same in the burst's first 10 s | 1.3; 1.3; 1.2 | 0 |
+| **the generator's cores,** before and in the burst | 0.9; 2.0 | |
+| its threads that waited for a core | 0.5; 6.0 | |
+| **safepoints** of each node, in all; the longest | 470, 800 and 935 ms; 25, 183 and 251 ms | |
+
+Other programs' nodes got into this run's samples of threads. In a later run at 1,700 a second, the nodes' threads ran on 7.0 cores and 8 more waited for one, the disk was busy two thirds of the time, and a sync took 0.4 ms.
+
+**Why the last were last.** They waited for cores. A tick's uploads came back as a wave of commits, and the burst filled the machine. The two longest safepoints spent all but 5 ms waiting for some thread to stop.
+Cores idle beside waiting threads partly because each node is confined to its own. [What we did about it](commits-first.md) has each step's times.
+
 ## What stands in the way
 
 - **The profile is flat, and the rewritten fronts are a seventh of it.** The store, RocksDB, applying and Raft take 2.4 cores of a server, and the kernel has a third of all CPU. One log for the store and Raft has not been built, and [a commit still passes eight wake-ups](after-the-tick.md).

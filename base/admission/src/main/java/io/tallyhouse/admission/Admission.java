@@ -6,6 +6,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.runtime.scheduler.Payer;
 import io.tallyhouse.runtime.scheduler.Scheduler;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -25,6 +27,7 @@ public final class Admission {
     private final Scheduler scheduler;
     private final Intake intake;
     private final DdlQueues ddl = new DdlQueues();
+    private final Map<Integer, MainLoader> mainLoaders = new ConcurrentHashMap<>();
     private final CoreWaits coreWaits = new CoreWaits();
     private final ChargedPass.Shared shared;
     private final LongSupplier nanoTime;
@@ -80,6 +83,15 @@ public final class Admission {
         if (enabled && kind != Work.ACCESS) {
             accounts.of(tenant).check(kind.sized(requestBytes).limit(), nanoTime.getAsLong());
         }
+    }
+
+    /** The kind that a request is if that credential, which may write, has sent it. */
+    public Work ofWriter(int tenant, long credential, Work kind) {
+        boolean isReader = kind == Work.LOAD
+                && mainLoaders
+                        .computeIfAbsent(tenant, _ -> new MainLoader())
+                        .isBesideABurst(credential, nanoTime.getAsLong());
+        return isReader ? kind.ofReader() : kind;
     }
 
     /** Charges the request, or refuses it. */

@@ -21,8 +21,8 @@ final class Intake {
     static final long BURST_NANOS = 1_000_000_000;
 
     private static final int CREDIT_REQUESTS = 8;
-    /** See journal/design/intake.md. */
-    private static final int FEW_PER_WINDOW = 6;
+    /** Long work stands back for a burst, but for no more than this at a time, nor than half of all time. */
+    private static final long MOST_STANDING_BACK_NANOS = 400_000_000;
 
     /** Refusals aim at having this much of the node's work waiting. */
     private static final long AIMED_NANOS = 50_000_000;
@@ -49,6 +49,7 @@ final class Intake {
     }
 
     private final IntakeWindow window;
+    private final UploadPace pace = new UploadPace();
     private final FairQueue<WorkLine, Ticket> waiting = new FairQueue<>(CREDIT_REQUESTS);
     private final Multiset<Integer> waitingTenants = HashMultiset.create();
     /** Oldest first, and without those that are stuck. */
@@ -63,11 +64,18 @@ final class Intake {
     private boolean isSwamped;
 
     private long formedAtNanos;
+    /** When the queue was last no longer than refusals would make it. */
+    private long shortAtNanos;
+
+    private long tickedAtNanos;
+    private long standingBackLeftNanos = MOST_STANDING_BACK_NANOS / 2;
     private volatile boolean isRefusing;
 
     Intake(Scheduler scheduler, long nowNanos) {
         this.scheduler = scheduler;
         this.window = new IntakeWindow(scheduler.cores(), nowNanos);
+        this.shortAtNanos = nowNanos;
+        this.tickedAtNanos = nowNanos;
     }
 
     /** @param endsAWrite such a request has more room, since refusing it would waste the upload before it */
@@ -81,6 +89,9 @@ final class Intake {
 
     synchronized Ticket enter(int tenant, Work work, long nowNanos) {
         Ticket ticket = new Ticket(tenant, work);
+        if (!ticket.isUpload) {
+            pace.sawOther(nowNanos);
+        }
         boolean mayWait = ticket.isUpload || (holdsAll() && !(othersWaiting == 0 && othersHaveRoom()));
         if (mayWait && !hasRoomFor(ticket.line)) {
             formedAtNanos = waiting.isEmpty() ? nowNanos : formedAtNanos;
@@ -114,13 +125,24 @@ final class Intake {
             long lastedNanos = waiting.isEmpty() ? 0 : nowNanos - formedAtNanos;
             isSwamped = (isSwamped && othersWaiting > 0)
                     || (underWay.size() - uploadsUnderWay > WINDOWS_IN_A_WAVE * window.size() && window.isSlowing());
-            window.tick(lastedNanos, nowNanos);
-            isRefusing = isRefusing ? !waiting.isEmpty() : isUnbearable(lastedNanos > BURST_NANOS);
+            pace.tick(uploadsUnderWay, lastedNanos, nowNanos);
+            window.tick(lastedNanos, pace.isHoldingBack() && othersWaiting == 0, nowNanos);
+            shortAtNanos = waiting.size() > aim() ? shortAtNanos : nowNanos;
+            isRefusing = isRefusing ? !waiting.isEmpty() : isUnbearable(nowNanos - shortAtNanos > BURST_NANOS);
+            countStandingBack(nowNanos);
             waiting.tidy();
         });
     }
 
-    /** A burst may be as large as can be served in a second. */
+    /** It gains at half the clock's rate, and standing back uses it up at the full rate. */
+    private void countStandingBack(long nowNanos) {
+        long halfNanos = (nowNanos - tickedAtNanos) / 2;
+        standingBackLeftNanos = Math.clamp(
+                standingBackLeftNanos + (waiting.isEmpty() ? halfNanos : -halfNanos), 0, MOST_STANDING_BACK_NANOS / 2);
+        tickedAtNanos = nowNanos;
+    }
+
+    /** A burst may be as large as can be served in a second, even if it finds a few of the last one still waiting. */
     private boolean isUnbearable(boolean hasLasted) {
         if (hasLasted) {
             return waiting.size() > 2 * aim();
@@ -135,7 +157,7 @@ final class Intake {
     /** A line may always have an equal part of the window, or a few tenants' slow requests could hold all of it. */
     private boolean hasRoomFor(WorkLine line) {
         int part = room() / (linesUnderWay.elementSet().size() + 1);
-        return (waiting.isEmpty() && (holdsAll() ? underWay.size() : uploadsUnderWay) < room())
+        return (waiting.isEmpty() && hasRoomForWaiter())
                 || (linesUnderWay.count(line) < part && waiting.oldestOf(line) == null);
     }
 
@@ -160,16 +182,14 @@ final class Intake {
     }
 
     private int room() {
-        return isSwamped && !window.isCongested() ? WINDOWS_IN_A_WAVE * window.size() : window.size();
+        if (window.isCongested()) {
+            return window.size();
+        }
+        return isSwamped ? WINDOWS_IN_A_WAVE * window.size() : pace.room(window.size());
     }
 
-    /** Each upload of a burst comes back as a commit, so they are let in slowly while commits are piling up. */
     private boolean hasRoomForWaiter() {
-        if (holdsAll()) {
-            return underWay.size() < room();
-        }
-        int few = window.size() / FEW_PER_WINDOW;
-        return uploadsUnderWay < (underWay.size() - uploadsUnderWay < few ? window.size() : few);
+        return (holdsAll() ? underWay.size() : uploadsUnderWay) < room();
     }
 
     private synchronized double sharesWaiting(int tenant) {
@@ -195,7 +215,7 @@ final class Intake {
                     begun.add(next);
                 }
             }
-            scheduler.standBack(!waiting.isEmpty() && !window.isCongested());
+            scheduler.standBack(!waiting.isEmpty() && standingBackLeftNanos > 0);
         }
         begun.forEach(ticket -> ticket.turn.complete(null));
     }

@@ -38,6 +38,9 @@ final class IntakeWindow {
     private static final long BACKLOG_NANOS = 300_000_000;
 
     private static final long LATE_NANOS = 100_000_000;
+    /** A pause makes the requests under way late, and they end within a tick or two. */
+    private static final int LATE_TICKS = 3;
+
     private static final long LEAST_STUCK_NANOS = 50_000_000;
 
     private final int cores;
@@ -59,6 +62,7 @@ final class IntakeWindow {
     private int leftInProbe;
     private int endedSinceTick;
     private int lateSinceTick;
+    private int lateTicks;
     private long tickedAtNanos;
 
     IntakeWindow(int cores, long nowNanos) {
@@ -112,10 +116,17 @@ final class IntakeWindow {
         }
     }
 
-    /** @param queuedNanos for how long there have been requests waiting to begin */
-    void tick(long queuedNanos, long nowNanos) {
-        boolean hasBacklog = queuedNanos > (isCongested ? 0 : BACKLOG_NANOS);
-        boolean isBehind = hasBacklog || 3 * lateSinceTick > endedSinceTick;
+    /**
+     * @param queuedNanos for how long there have been requests waiting to begin
+     * @param isPaced whether they wait only because uploads are held to a part of the window
+     */
+    void tick(long queuedNanos, boolean isPaced, long nowNanos) {
+        boolean hasBacklog = isCongested ? queuedNanos > 0 : queuedNanos > BACKLOG_NANOS && !isPaced;
+        boolean isLate = 3 * lateSinceTick > endedSinceTick;
+        if (endedSinceTick > 0) {
+            lateTicks = isLate ? lateTicks + 1 : 0;
+        }
+        boolean isBehind = hasBacklog || (isLate && (isCongested || lateTicks >= LATE_TICKS));
         behindAtNanos = isBehind ? nowNanos : behindAtNanos;
         // Busy event loops pass requests on in waves, and the lull between two is no end to the congestion.
         isCongested = isBehind || (isCongested && nowNanos - behindAtNanos < BACKLOG_NANOS);

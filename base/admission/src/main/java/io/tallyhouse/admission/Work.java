@@ -16,7 +16,7 @@ public enum Work {
     LISTING(Limit.READS, 1, 4 << 10, 4 << 10),
     /** Most of its reply is history that is already encoded. */
     LOAD(Limit.READS, 1, 4 << 10, 64 << 10),
-    /** Its credential cannot write, so it is no part of a burst of scheduled writers, and has a queue of its own. */
+    /** Its credential cannot write, or is not that of its tenant's burst of scheduled writers. So it has a queue of its own. */
     READERS_LOAD(Limit.READS, 1, 4 << 10, 64 << 10),
     PIN(Limit.PINS, 1, 4 << 10, 0),
     SIGN_IN(Limit.TOKENS, 1, 0, 0),

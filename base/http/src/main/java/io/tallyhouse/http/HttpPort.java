@@ -2,16 +2,19 @@ package io.tallyhouse.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 
 /** One address that an {@link HttpServer} listens on, and the connections that were made to it. */
 public final class HttpPort {
     private final Channel listener;
+    private final EventLoopGroup loops;
     private final OpenConnections open;
 
-    HttpPort(Channel listener, OpenConnections open) {
+    HttpPort(Channel listener, EventLoopGroup loops, OpenConnections open) {
         this.listener = listener;
+        this.loops = loops;
         this.open = open;
     }
 
@@ -21,6 +24,10 @@ public final class HttpPort {
 
     public int connectionCount() {
         return open.count();
+    }
+
+    public void runOnEachLoop(Runnable task) {
+        loops.forEach(loop -> loop.execute(task));
     }
 
     void beginStop(Duration untilLastCall) {

@@ -113,7 +113,7 @@ public final class HttpServer implements AutoCloseable {
             throw new UncheckedIOException(
                     "cannot listen on " + address + ": " + bound.cause().getMessage(), new IOException(bound.cause()));
         }
-        HttpPort port = new HttpPort(bound.channel(), open);
+        HttpPort port = new HttpPort(bound.channel(), loops, open);
         ports.add(port);
         return port;
     }

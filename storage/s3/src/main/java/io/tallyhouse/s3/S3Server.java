@@ -11,6 +11,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.priority.LongWorkPriority;
 import io.tallyhouse.s3.auth.Authenticator;
 import io.tallyhouse.s3.auth.SignedCredentials;
 import io.tallyhouse.s3.http.S3Session;
@@ -49,6 +50,7 @@ public final class S3Server {
                 address,
                 limits,
                 () -> new S3Session(dispatcher, dispatcher.admission().newSeat(), limits.stall()));
+        port.runOnEachLoop(LongWorkPriority::enlistForUploads);
         Gauge.builder("s3.connections", port::connectionCount).register(meters);
         return port;
     }

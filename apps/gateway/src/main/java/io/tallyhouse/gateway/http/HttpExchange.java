@@ -119,7 +119,7 @@ final class HttpExchange {
         enteredNanos = System.nanoTime();
         if (client != null) {
             Work work = client.role().includes(TenantRole.WRITE)
-                    ? route.work()
+                    ? admission.ofWriter(caller(), client.secretSerial(), route.work())
                     : route.work().ofReader();
             pass = patience().call(() -> admission.admit(caller(), work, body.size()));
         } else if (route.work() == Work.SIGN_IN) {

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
  */
 public final class LongWorkPriority {
     private static final ThreadTimes TIMES = new ThreadTimes();
+    private static final UploadThreads UPLOADS = new UploadThreads();
 
     private static volatile boolean isWatched;
     private static volatile boolean yields;
@@ -40,6 +41,13 @@ public final class LongWorkPriority {
         (isYielding ? Scheduling.BACKGROUND : Scheduling.PATIENT).applyToThisThread();
         if (isWatched) {
             TIMES.addThisThread();
+        }
+    }
+
+    /** Each of the {@link UploadThreads} begins with this. */
+    public static void enlistForUploads() {
+        if (isWatched) {
+            UPLOADS.addThisThread();
         }
     }
 
@@ -65,6 +73,7 @@ public final class LongWorkPriority {
             CoreUse before = use;
             use = coreUse();
             boolean next = guard.after(TIMES.take(), use.since(before)) && ThreadStarts.startAllCarriers();
+            UPLOADS.follow(next);
             if (next != yields) {
                 yields = next;
                 onChange.accept(next);
