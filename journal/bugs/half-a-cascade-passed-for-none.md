@@ -14,4 +14,4 @@
 
 **Cost.** One field in the checkpoint. Such a cascade gets 500 where it got 403 or 409.
 
-**Test.** `SqlConflictsIT#aCascadeThatHasDroppedATableCannotBeCancelledNorForgetIt` and `WorkerTest#aCascadeThatIsPartlyDoneNeverPassesForARefusal`. `SqlConflictsIT#aCascadeThatFailsDropsNothing` is still expected to fail.
+**Test.** `SqlConflictsIT#aCascadeThatHasDroppedATableCannotBeCancelledNorForgetIt` and `WorkerTest#aCascadeThatIsPartlyDoneNeverPassesForARefusal`. From level 7 on, a cascade is whole: see `cascade-dropped-some-tables.md`.

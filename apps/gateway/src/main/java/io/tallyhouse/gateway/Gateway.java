@@ -95,7 +95,7 @@ public final class Gateway implements AutoCloseable {
                 new PinListRoutes(backend, paging),
                 new TagRoutes(backend),
                 new NameRoutes(backend.home().names(), backend.catalog(), paging),
-                new NamespaceRoutes(backend.home().namespaces(), paging),
+                new NamespaceRoutes(backend, paging),
                 new OauthRoutes(security.permits(), guard.tokens(), providers, backend.admission()),
                 new LimitRoutes(backend, node.cluster(), paging, backend.clock().millis()),
                 new ConfigRoutes(backend.home().requestKeyLifetime()),

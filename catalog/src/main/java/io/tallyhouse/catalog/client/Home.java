@@ -4,6 +4,7 @@ import io.tallyhouse.catalog.client.home.HomeShards;
 import io.tallyhouse.catalog.client.home.ShardEras;
 import io.tallyhouse.catalog.client.metering.Metering;
 import io.tallyhouse.catalog.client.metering.SizeRecount;
+import io.tallyhouse.catalog.client.names.Cascades;
 import io.tallyhouse.catalog.client.names.Doubts;
 import io.tallyhouse.catalog.client.names.HomeNames;
 import io.tallyhouse.catalog.client.names.NameCache;
@@ -45,6 +46,7 @@ public final class Home implements AutoCloseable {
     private final Metering metering;
     private final Namespaces namespaces;
     private final Names names;
+    private final Cascades cascades;
     private final HomeSweeper sweeper;
     private final Review review;
     private final Doubts doubts;
@@ -78,7 +80,8 @@ public final class Home implements AutoCloseable {
                 shardCount::knownShards,
                 new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES), new ShardEras(lifecycle, nanoTime)),
                 inForce::maxTables);
-        sweeper = new HomeSweeper(shards, settler, chores, limits);
+        cascades = new Cascades(settler, names);
+        sweeper = new HomeSweeper(shards, settler, chores, limits, cascades);
         review = new Review(
                 tenants,
                 new NameRepairs(shards, lifecycle, settler),
@@ -139,6 +142,10 @@ public final class Home implements AutoCloseable {
 
     public Namespaces namespaces() {
         return namespaces;
+    }
+
+    public Cascades cascades() {
+        return cascades;
     }
 
     public Names names() {

@@ -1,9 +1,11 @@
 package io.tallyhouse.catalog.client;
 
 import io.tallyhouse.catalog.client.home.HomeShards;
+import io.tallyhouse.catalog.client.names.Cascades;
 import io.tallyhouse.catalog.client.names.Settler;
 import io.tallyhouse.catalog.client.tenants.OperatorLimits;
 import io.tallyhouse.catalog.client.tenants.TenantChores;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.catalog.protocol.home.Chore;
 import io.tallyhouse.catalog.protocol.home.HomeCommand;
 import io.tallyhouse.catalog.protocol.home.HomeQuery;
@@ -17,7 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finishes what requests left undone in the home shards that this node leads. Two sweepers at once do no harm. */
-public record HomeSweeper(HomeShards shards, Settler settler, TenantChores tenants, OperatorLimits limits) {
+public record HomeSweeper(
+        HomeShards shards, Settler settler, TenantChores tenants, OperatorLimits limits, Cascades cascades) {
     private static final Logger LOG = LoggerFactory.getLogger(HomeSweeper.class);
     private static final int ERASURE_BATCHES = 50;
 
@@ -69,6 +72,8 @@ public record HomeSweeper(HomeShards shards, Settler settler, TenantChores tenan
                 shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setAskForReview(true));
                 yield true;
             }
+            case FINISH_CASCADE ->
+                cascades.sweep(new TenantAccount(chore.getTenant(), "", shard), chore.getFinishCascade());
             case FORGET_DROPS -> forgetDrops(shard, chore);
             case FORGET_KEY, FORGET_RENAME, FORGET_KEPT_DROP, WORK_NOT_SET ->
                 throw new IllegalStateException("not a sweeper's chore: " + chore);

@@ -69,6 +69,7 @@ public enum Change {
             "a table's copy taking over its events' ids, and numbering its snapshots above the original's"),
     KEPT_DROPS_UNCAPPED(Level.SEVEN, "keeping the rows of every drop"),
     DOUBTED_GRANTS(Level.SEVEN, "noting a granted name that a kept drop had as the other kind"),
+    WHOLE_CASCADES(Level.SEVEN, "dropping a namespace with all that is in it, or else nothing"),
     ;
 
     private final Level level;

@@ -94,6 +94,22 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
     }
 
     @Override
+    public void promiseDrop(TableId table, long cascade, OptionalLong unchangedSince) {
+        TableCommand.PromiseDrop.Builder promise =
+                TableCommand.PromiseDrop.newBuilder().setCascade(cascade);
+        unchangedSince.ifPresent(promise::setUnchangedSince);
+        shards.execute(command(target(table)).setPromiseDrop(promise));
+    }
+
+    @Override
+    public void releaseFromDrop(TableId table, long cascade) {
+        shards.execute(command(target(table))
+                .setPromiseDrop(TableCommand.PromiseDrop.newBuilder()
+                        .setCascade(cascade)
+                        .setReleases(true)));
+    }
+
+    @Override
     public void dropAgain(TableId table, long nameVersion, long deadlineMs) {
         shards.execute(command(target(table))
                 .setRename(nameChange(nameVersion, deadlineMs).setAgain(true)));

@@ -68,6 +68,11 @@ public interface TableLifecycle {
      */
     void awaitCheckpoints(int homeShard);
 
+    /** Is refused as a drop would be. If not, the table refuses what would stop that drop, until it is released. */
+    void promiseDrop(TableId table, long cascade, OptionalLong unchangedSince);
+
+    void releaseFromDrop(TableId table, long cascade);
+
     /** Repeats a drop that a rebuild has lost, perhaps together with the end of the table's protection. */
     void dropAgain(TableId table, long nameVersion, long deadlineMs);
 

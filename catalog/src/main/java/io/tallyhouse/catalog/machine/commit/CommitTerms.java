@@ -20,6 +20,7 @@ final class CommitTerms {
         Commit commit = header.getCommit();
         HeadOrBuilder head = table.head();
         table.requireNotDropped();
+        DropPromises.check(table, header);
         if (head.getIsView() && commit.getSnapshotsCount() > 0) {
             throw Failure.INVALID.because("a view has no files");
         }

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.machine.dispatch;
 
 import io.tallyhouse.catalog.machine.commit.CommitApplier;
+import io.tallyhouse.catalog.machine.commit.DropPromises;
 import io.tallyhouse.catalog.machine.commit.StagedCommitRows;
 import io.tallyhouse.catalog.machine.commit.TableNaming;
 import io.tallyhouse.catalog.machine.files.KnownObjects;
@@ -148,6 +149,7 @@ final class TableCommands {
             case ADVANCE_STAGE -> reply = StagedCommitRows.advance(table, command.getAdvanceStage());
             case CREATE -> TableNaming.create(table, command.getCreate());
             case RENAME -> TableNaming.renameOrDrop(table, command.getRename());
+            case PROMISE_DROP -> DropPromises.apply(table, command.getPromiseDrop());
             case TAKE_PIN -> reply.setPin(Leases.take(table, command.getTakePin()));
             case RENEW_PIN -> reply.setPin(Leases.renew(table, command.getRenewPin()));
             case RELEASE_PIN -> Leases.release(table, command.getReleasePin());

@@ -34,6 +34,7 @@ public final class HomeKeys {
     private static final int KEPT_DROP = 0x9A;
     private static final int KEPT_DROP_COUNT = 0x9B;
     private static final int DOUBTED_GRANT = 0x9C;
+    private static final int CASCADES = 0x9D;
 
     private static final int LAST_TENANT = 0xC0;
     private static final int REGISTRATION = 0xC1;
@@ -114,6 +115,10 @@ public final class HomeKeys {
 
     static byte[] doubtedGrant(int tenant, List<String> path) {
         return within(start(tenant, DOUBTED_GRANT), path);
+    }
+
+    static byte[] cascades(int tenant) {
+        return start(tenant, CASCADES);
     }
 
     static byte[] keptDropCount(int tenant) {

@@ -64,6 +64,7 @@ public final class HomeMachine implements StateMachine {
         } catch (RequestException refusal) {
             // A deleted tenant or a revoked credential must gain no rows, and a wait is no answer.
             return NewTenants.isWait(refusal)
+                            || CascadeRows.isWait(refusal)
                             || refusal.failure() == Failure.FORBIDDEN
                             || refusal.failure() == Failure.UNAUTHENTICATED
                     ? refused(refusal)
@@ -119,6 +120,7 @@ public final class HomeMachine implements StateMachine {
                 changeNamespace(command, "alter", command.getUpdateNamespace(), NamespaceRows::update, position, rows);
             case DROP_NAMESPACE ->
                 changeNamespace(command, "drop", command.getDropNamespace(), NamespaceRows::drop, position, rows);
+            case CASCADE -> new CascadeRows(command, position, rows).apply();
             case RESERVE -> NameRows.reserve(command, position, rows);
             case BIND -> NameRows.bind(command, position, rows);
             case SETTLE -> NameRows.settle(command, position, rows);
@@ -138,7 +140,7 @@ public final class HomeMachine implements StateMachine {
         };
     }
 
-    private static HomeReply changeNamespace(
+    static HomeReply changeNamespace(
             HomeCommand command,
             String verb,
             NamespaceChange change,

@@ -42,6 +42,10 @@ public final class NameRows {
             reply.setTable(source.getTable());
         }
         if (change.hasTo()) {
+            CascadeRows.requireNoneOver(tenant, change.getTo().getNamespaceList(), rows);
+            if (change.hasFrom()) {
+                CascadeRows.requireNoneOver(tenant, change.getFrom().getNamespaceList(), rows);
+            }
             NamespaceRows.require(tenant, change.getTo().getNamespaceList(), rows);
             for (boolean view : new boolean[] {false, true}) {
                 Optional<NameRow> holder = get(tenant, view, change.getTo(), rows);

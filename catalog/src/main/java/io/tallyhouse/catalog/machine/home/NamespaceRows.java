@@ -23,6 +23,7 @@ public final class NamespaceRows {
 
     public static HomeReply create(int tenant, NamespaceChange change, WritableRows rows) {
         List<String> levels = change.getLevelsList();
+        CascadeRows.requireNoneOver(tenant, levels, rows);
         require(tenant, levels.subList(0, levels.size() - 1), rows);
         if (rows.get(HomeKeys.namespace(tenant, levels)) != null) {
             throw Failure.ALREADY_EXISTS.because("Namespace already exists: " + NameRules.dotted(levels));

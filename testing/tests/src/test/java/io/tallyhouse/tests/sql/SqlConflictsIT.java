@@ -4,15 +4,16 @@ import static io.tallyhouse.harness.TestCluster.PATIENCE;
 import static io.tallyhouse.model.Failure.CONFLICT;
 import static io.tallyhouse.model.Failure.INVALID;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.query.engine.PartlyDone;
 import io.tallyhouse.query.engine.write.Draft;
 import io.tallyhouse.tests.iceberg.StockClient;
@@ -298,17 +299,16 @@ class SqlConflictsIT extends SqlTest {
         TestEngine.Query drop = engine.query(tenant, "DROP SCHEMA s CASCADE");
         drop.beforeCommit = () -> run("ALTER TABLE s.b SET ('drop.enabled' = 'false')");
 
-        assertThatThrownBy(drop::finish)
-                .isInstanceOf(PartlyDone.class)
-                .hasMessageEndingWith("already dropped is gone")
-                .hasMessageContaining("drop.enabled");
+        assertFails(Failure.FORBIDDEN, "drop.enabled", drop::finish);
 
-        KnownBug.stillFails(
-                "there is no table", () -> assertThatCode(() -> run("FROM s.a")).doesNotThrowAnyException());
+        assertRows("FROM s.a");
+        run("ALTER TABLE s.a SET ('drop.enabled' = 'false')");
+        run("CREATE TABLE s.c (n INTEGER)");
     }
 
     @Test
     void aCascadeThatHasDroppedATableCannotBeCancelledNorForgetIt() {
+        engine.level = Level.SIX;
         List.of("CREATE SCHEMA s", "CREATE TABLE s.a (n INTEGER)").forEach(this::run);
         TestEngine.Query drop = engine.query(tenant, "DROP SCHEMA s CASCADE");
         drop.beforeCommit = () -> {

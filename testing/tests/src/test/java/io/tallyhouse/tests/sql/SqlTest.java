@@ -12,6 +12,7 @@ import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.query.engine.StatementOutcome;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -60,6 +61,7 @@ abstract class SqlTest {
     void createTenant() throws SQLException {
         tenant = CLUSTER.client().tenant(CLUSTER.newTenant());
         plain = new PlainDuck(4);
+        engine.level = Level.NEWEST;
     }
 
     @AfterEach

@@ -155,11 +155,13 @@ final class TestEngine implements AutoCloseable {
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private final DuckEngine engine;
 
+    volatile Level level = Level.NEWEST;
+
     TestEngine(Path parent, Map<String, Object> settings) {
         Map<String, String> given = new HashMap<>(Map.of("sql.threads", "4", "sql.memory-bytes", "1000000000"));
         settings.forEach((key, value) -> given.put(key, value.toString()));
         directory = parent.resolve("engine-" + UUID.randomUUID());
-        engine = DuckEngine.start(new Settings(given), directory, Level.NEWEST, metrics);
+        engine = DuckEngine.start(new Settings(given), directory, () -> level, metrics);
     }
 
     Query query(Tenant tenant, String sql) {

@@ -1,5 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
+import static io.tallyhouse.model.upgrade.Change.WHOLE_CASCADES;
+
 import com.google.common.collect.Lists;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RoutePath;
@@ -20,7 +22,7 @@ import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
 
 /** CREATE SCHEMA, and DROP. */
 final class DdlStatements {
-    /** Each takes a request of its own, which the checkpoint holds. */
+    /** Where the statement must list them, with a request for each. */
     private static final int MAX_CASCADED = 1_000;
 
     private DdlStatements() {}
@@ -49,9 +51,14 @@ final class DdlStatements {
         Tenant tenant = session.tenant();
         if (!isView && !isTable) {
             Namespace namespace = session.namespace(name);
+            if (cascades && namespace.isEmpty()) {
+                throw Failure.INVALID.because("a schema's name cannot be empty");
+            }
             return new StatementPlan.Write(() -> {
-                Change.Builder change = StatementCommits.delete(tenant.route(namespace))
-                        .addAllFirst(cascades ? emptying(session, namespace) : List.of());
+                Change.Builder change = cascades && session.transaction().gate().has(WHOLE_CASCADES)
+                        ? StatementCommits.delete(cascade(session, namespace))
+                        : StatementCommits.delete(tenant.route(namespace))
+                                .addAllFirst(cascades ? emptying(session, namespace) : List.of());
                 return (mayBeAbsent || change.getFirstCount() > 0
                                 ? StatementCommits.tolerating(change, Failure.NO_SUCH_NAMESPACE)
                                 : change)
@@ -74,10 +81,25 @@ final class DdlStatements {
         return !tokens.accept("RESTRICT") && tokens.accept("CASCADE");
     }
 
-    private static List<Change> emptying(StatementContext session, Namespace top) {
-        if (top.isEmpty()) {
-            throw Failure.INVALID.because("a schema's name cannot be empty");
+    /** Only a transaction needs to know what is dropped. */
+    private static RoutePath cascade(StatementContext session, Namespace top) {
+        RoutePath route = session.tenant().route(top).with(StatementCommits.CASCADE, true);
+        if (!session.transaction().keepsReads()) {
+            return route;
         }
+        TenantContents contents = new TenantContents(session.tenant());
+        Namespace[] below = contents.namespacesBelow(top, MAX_CASCADED).toArray(Namespace[]::new);
+        List<String> terms = new ArrayList<>();
+        for (TenantContents.Relation each : contents.relationsIn(Lists.asList(top, below), MAX_CASCADED)) {
+            Sources.ifPresent(() -> session.uuid(each.name(), each.isView()))
+                    .ifPresent(uuid ->
+                            session.dropping(each.name(), uuid).ifPresent(since -> terms.add(uuid + ":" + since)));
+        }
+        return terms.isEmpty() ? route : route.with("unchanged-since", String.join(",", terms));
+    }
+
+    /** Below the level of whole cascades. */
+    private static List<Change> emptying(StatementContext session, Namespace top) {
         TenantContents contents = new TenantContents(session.tenant());
         List<Namespace> below = contents.namespacesBelow(top, MAX_CASCADED);
         List<RoutePath> routes = new ArrayList<>();

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -221,16 +222,21 @@ public final class StatementContext {
     }
 
     /** A transaction may have copied the table, so it cannot drop rows that came after its read. */
-    RoutePath dropping(RoutePath route, TableIdentifier table, String uuid) {
+    OptionalLong dropping(TableIdentifier table, String uuid) {
         transaction().redefines(table);
         transaction().unnames(uuid);
         if (!transaction().dependsOn(table, uuid)) {
-            return route;
+            return OptionalLong.empty();
         }
         return pinHead(table, Map.of())
                 .filter(head -> transaction().rowsRead(head).isPresent())
-                .map(head -> route.with("unchanged-since", head.snapshotId()))
-                .orElse(route);
+                .map(head -> OptionalLong.of(head.snapshotId()))
+                .orElse(OptionalLong.empty());
+    }
+
+    RoutePath dropping(RoutePath route, TableIdentifier table, String uuid) {
+        OptionalLong since = dropping(table, uuid);
+        return since.isPresent() ? route.with("unchanged-since", since.getAsLong()) : route;
     }
 
     private TableIdentifier existingOrNew(Name name, boolean isView) {

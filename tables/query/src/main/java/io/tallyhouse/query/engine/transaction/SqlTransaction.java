@@ -71,6 +71,10 @@ public final class SqlTransaction {
         return new SqlTransaction("", Level.FIVE);
     }
 
+    public Gate gate() {
+        return gate;
+    }
+
     public RowOrigins origins() {
         return origins;
     }

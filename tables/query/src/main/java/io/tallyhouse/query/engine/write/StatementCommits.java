@@ -42,6 +42,9 @@ public final class StatementCommits {
     /** Its body does not show how much work it is. */
     static final String REMOVE_PARTITIONS = "remove-partitions";
 
+    /** Nor does a drop with this option. */
+    public static final String CASCADE = "cascade";
+
     private static final Duration WORK_OF_A_REMOVAL = Duration.ofHours(1);
 
     private StatementCommits() {}
@@ -124,6 +127,7 @@ public final class StatementCommits {
             tenant.rest()
                     .allowing(
                             change.getPath().endsWith("/" + REMOVE_PARTITIONS)
+                                            || change.getPath().contains("?" + CASCADE)
                                     ? WORK_OF_A_REMOVAL
                                     : WORK_PER_MIB.multipliedBy(body.length >> 20))
                     .send(
