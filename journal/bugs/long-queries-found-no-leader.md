@@ -11,6 +11,8 @@ Every long query has the same deadline, so the request needs no field for it.
 
 **The same mistake elsewhere.** The S3 port served reads whose clients had left while they were queued. It now drops them, as the catalog's port did.
 
+**Result.** In the tester's script, none of 600 listings was refused for a leader. 33 got 429 because their tenant's replies had filled its share of a node's memory.
+
 **Not done.** A client that leaves does not cancel the one query that its request has at the leader. A node's open jobs bound those, and each reads one page.
 
 **Tests.** `ReplicationTest#theNodeThatForwardsALongQueryWaitsForItsTurnToo` and `#aLongQueryIsDroppedOnceItsSenderHasGivenUp`, and `AbandonedRequestTest`.

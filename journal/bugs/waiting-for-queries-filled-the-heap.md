@@ -11,6 +11,10 @@ A waiting `GET` lets go of a statement of over 4 KiB, and reads it again for its
 
 Sharing one copy of each statement would have passed the tester's script, but not 16,000 waiters for as many queries.
 
-**Cost.** One more read when a wait for a long statement ends before the query does. A request can wait for one read that was under way when it came.
+**The same mistake elsewhere.** Each queued query was asked after five times a second however long the queue, so 4,000 of them made 20,000 reads a second. One that has been queued for over two seconds is now asked after at a tenth of its age, and at least every two seconds.
 
-**Tests.** `QueryWatchTest`, and `QueryRoutesTest#aRequestThatWaitsForAQueryKeepsNoLongStatementYetShowsIt`.
+**Result.** In the tester's script, on a crowded machine, the heap held 592 MB after a collection. There was no election, and no post was refused.
+
+**Cost.** A query that was long queued, and then runs on another node, is seen to end up to a tenth later. One more read when a wait for a long statement ends before the query does. A request can wait for one read that was under way when it came.
+
+**Tests.** `QueryWatchTest`, `QueryWaitersTest`, and `QueryRoutesTest#aRequestThatWaitsForAQueryKeepsNoLongStatementYetShowsIt`.

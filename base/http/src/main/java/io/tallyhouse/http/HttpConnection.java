@@ -171,6 +171,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** From any thread, just before a reply. */
+    void answering() {
+        if (stranger) {
+            open.servedStranger(this);
+        }
+    }
+
     void limitStall() {
         limit(limits.stall());
     }
@@ -190,9 +197,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
         } else if (lastWrite == null || lastWrite.isDone()) {
             state = State.SKIPPING;
-            if (stranger) {
-                open.servedStranger(this);
-            }
             limitStall();
             advance();
         } else {

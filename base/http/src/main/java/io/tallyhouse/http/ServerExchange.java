@@ -131,6 +131,7 @@ public final class ServerExchange {
     /** Sends a whole reply or a part of one. */
     public ChannelFuture write(HttpObject message) {
         if (message instanceof HttpResponse reply) {
+            connection.answering();
             // If a client that asked first is refused, there is no telling whether its body will follow.
             reusable &= !awaitsConsent && !isStopping();
             if (!reusable) {

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 final class QueryWaiters {
     private static final long SHORTEST_POLL_MS = 5;
     private static final long LONGEST_POLL_MS = 200;
+    private static final long LONGEST_QUEUED_POLL_MS = 2_000;
 
     private final QueryLedgers ledgers;
     private final InstantSource clock;
@@ -68,11 +69,14 @@ final class QueryWaiters {
             Duration pause = Comparators.min(Duration.ofMillis(pauseMs), patience.minus(waited.elapsed()));
             try {
                 QueryWatch.News news = watch.newsAfter(tellings, pause.toNanos());
-                if (news == null) {
-                    latest = watch.polls.after(polls, () -> withoutJobIfOpen(ledger.poll(query.getId())));
-                } else {
+                if (news != null) {
                     tellings = news.number();
                     latest = news.record();
+                } else if (watch.polls.begun() > polls || isPollDue(latest.getQuery(), watch)) {
+                    latest = watch.polls.after(polls, () -> {
+                        watch.polledAtMs = clock.millis();
+                        return withoutJobIfOpen(ledger.poll(query.getId()));
+                    });
                 }
             } catch (RequestException unreachable) {
                 break; // A refusal would tell a submitter that its query does not exist.
@@ -84,6 +88,15 @@ final class QueryWaiters {
         return QueryStates.isOpen(latest.getQuery())
                 ? known.toBuilder().setQuery(latest.getQuery()).build()
                 : latest;
+    }
+
+    /** The longer the queue, the more there are to ask after, and the less an early answer is worth to each. */
+    private boolean isPollDue(Query query, QueryWatch watch) {
+        long nowMs = clock.millis();
+        long gapMs = Math.min((nowMs - query.getSubmittedAtMs()) / 10, LONGEST_QUEUED_POLL_MS);
+        return query.getState() != Query.State.QUEUED
+                || gapMs <= LONGEST_POLL_MS
+                || Math.abs(nowMs - watch.polledAtMs) >= gapMs;
     }
 
     /** A watch can last for as long as its query, and no budget counts it. */

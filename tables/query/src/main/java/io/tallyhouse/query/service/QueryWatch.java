@@ -46,6 +46,7 @@ final class QueryWatch {
     record News(long number, QueryRecord record) {}
 
     final Reads polls = new Reads();
+    volatile long polledAtMs;
 
     private QueryRecord told = QueryRecord.getDefaultInstance();
     private long tellings;
