@@ -9,6 +9,8 @@
 **Fix.** A node reads each such copy back before it writes the index. If it is damaged, the file takes the usual way, which names it as lost. A prune reads what the oldest kept backup has and the oldest removed one lacks, so it reads each pack about once in its life.
 Release 0.6.0's backups may hold such copies, so a whole restore names and leaves out a damaged file that a bucket copied. Any other damage still refuses it.
 
+Once the operator has deleted a damaged pack, the backup that needed it no longer counts as the last from before the loss, or it would block every prune.
+
 We first meant to verify every kept backup at each prune. That reads the whole place daily, and finds nothing more that the prune could lose.
 
 **Cost.** The bytes that the bucket copies now pass through a node once, four files at a time. A prune reads about a day's new files. Neither was timed.

@@ -1,5 +1,6 @@
 package io.tallyhouse.backup;
 
+import com.google.common.collect.Sets;
 import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.DamagedBackupException;
 import io.tallyhouse.backup.repository.ObjectPack;
@@ -8,6 +9,7 @@ import io.tallyhouse.backup.repository.RepositoryLock;
 import io.tallyhouse.backup.repository.ShardPacks;
 import io.tallyhouse.backup.wire.BackupManifest;
 import io.tallyhouse.backup.wire.SavedObject;
+import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectVersion;
 import java.time.Instant;
@@ -137,7 +139,7 @@ public final class BackupPruning {
                 boolean wanted = kept.size() < count
                         || Instant.ofEpochMilli(manifest.getMomentMs()).isAfter(keptSince);
                 Set<SavedObject> lost = Set.copyOf(manifest.getLostList());
-                if (wanted || !lost.containsAll(lacking)) {
+                if (wanted || !lacksAll(backup, manifest, Sets.difference(lacking, lost))) {
                     kept.put(backup, manifest);
                     lacking = lost;
                 }
@@ -155,6 +157,21 @@ public final class BackupPruning {
             return true;
         }));
         return kept;
+    }
+
+    /** A backup that names lost objects is no way back to their rows if its own copies proved damaged, and were deleted. */
+    private boolean lacksAll(Backup backup, BackupManifest manifest, Set<SavedObject> lost) {
+        Set<ObjectVersion> unpacked = new HashSet<>();
+        for (SavedShard shard : lost.isEmpty() ? List.<SavedShard>of() : manifest.getShardsList()) {
+            List<ObjectVersion> named = backup.refusingDamage(() -> backup.objects(shard)
+                    .filter(version -> lost.contains(ObjectParts.named(version)))
+                    .toList());
+            if (!named.isEmpty()) {
+                ShardPacks packs = repository.packsFor(manifest, Repository.familyOf(shard));
+                named.stream().filter(version -> packs.find(version).isEmpty()).forEach(unpacked::add);
+            }
+        }
+        return unpacked.size() == lost.size();
     }
 
     /** Returns whether all that is left is needed. */

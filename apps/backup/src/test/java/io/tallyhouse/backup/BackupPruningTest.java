@@ -117,6 +117,16 @@ class BackupPruningTest {
     }
 
     @Test
+    void andAlsoOnceThatPackHasBeenDeletedAndTheLossRecorded() {
+        backUp(List.of(pack(1, "small")));
+        String sound = repository.backups().getLast().name();
+        backUp(List.of(SavedObject.newBuilder().setKey("merged").build()));
+        String incomplete = backUp(1, "merged");
+
+        assertThat(prune()).containsExactly(sound, incomplete);
+    }
+
+    @Test
     void aPruneReadsNoPackThatTheRemovedBackupHadToo() {
         SavedObject shared = pack(1, "shared");
         backUp(List.of(shared));
