@@ -11,6 +11,7 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.membership.LocalParts;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.model.catalog.ShardSplit;
 import io.tallyhouse.server.config.NodeConfig;
 import io.tallyhouse.store.StoreService;
 import io.tallyhouse.store.StoreSettings;
@@ -123,6 +124,11 @@ record NodeParts(
         });
         figures.values().removeIf(value -> value.isNaN());
         return figures;
+    }
+
+    @Override
+    public boolean countsOn(ShardSplit split) {
+        return tables.splitDriver().hasBegun(split);
     }
 
     @Override

@@ -257,7 +257,9 @@ public final class ClusterService implements Cluster, Gate, AutoCloseable {
         repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);
         repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));
         repeat(SLOW_ROUND, reconciler::retireUnwanted);
-        repeat(SLOW_ROUND, () -> reconciler.abandonStrays(root::latest));
+        repeat(
+                SLOW_ROUND,
+                new LostShards(root, reconciler, split -> localParts().countsOn(split))::settle);
         StoppageLog log = new StoppageLog();
         repeat(SLOW_ROUND, () -> log.runRound(Stoppages.explain(ownStoppages())));
         repeat(SLOW_ROUND, () -> announce(configured));

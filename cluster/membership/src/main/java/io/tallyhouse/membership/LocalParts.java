@@ -2,6 +2,7 @@ package io.tallyhouse.membership;
 
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.model.catalog.ShardSplit;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -34,6 +35,9 @@ public interface LocalParts {
 
     /** Sizes and backlogs, for operators. */
     Map<String, Double> figures();
+
+    /** Whether the split's parent has begun or finished it, by its own rows. It asks that shard, wherever it is. */
+    boolean countsOn(ShardSplit split);
 
     /** Takes an operator's word that the disk is no old copy. */
     void vouch();

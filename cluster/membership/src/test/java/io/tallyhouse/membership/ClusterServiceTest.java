@@ -159,13 +159,7 @@ class ClusterServiceTest {
         stop("n1", "n2");
         MoreFiles.deleteRecursively(directory.resolve("n1"), RecursiveDeleteOption.ALLOW_INSECURE);
         start("n1", "n3");
-        clusters.get("n3").attach(new FitParts());
-        ClusterAdmin admin = clusters.get("n3").admin();
-        await().atMost(PATIENCE).until(() -> admin.planRebuild().size() == 2);
-        admin.rebuild(Map.of("root", Instant.EPOCH, "shard 1", Instant.EPOCH), true);
-        await().atMost(PATIENCE)
-                .ignoreExceptions()
-                .until(() -> clusters.get("n3").latestMap().version() > 1_000_000);
+        rebuildThroughN3(Map.of("root", Instant.EPOCH, "shard 1", Instant.EPOCH));
         if (numberIsUsedAgain) {
             addShard("n3");
         }
@@ -193,6 +187,54 @@ class ClusterServiceTest {
                             .hasValueSatisfying(
                                     shard -> assertThat(shard.commitIndex()).isLessThan(lostIndex)));
         }
+    }
+
+    /** The two that had the split are away while the root group is rebuilt, and come back with both its shards whole. */
+    @Test
+    void butAChildThatItsParentCountsOnGoesBackIntoTheMap() throws Exception {
+        configured = TestMembers.numbered(5, 7000);
+        shards = 1;
+        start("n1", "n2", "n3", "n4", "n5");
+        awaitLeaders("n1");
+        stop("n3");
+        await().atMost(PATIENCE)
+                .until(() -> !clusters.get("n1").status().nodes().get(2).reachable());
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> clusters.get("n1").admin().splitShard(1) == 2);
+        await().atMost(PATIENCE)
+                .until(() -> clusters.values().stream()
+                        .allMatch(cluster -> cluster.map().shards().containsKey(2)));
+        stop("n1", "n2", "n4", "n5");
+        MoreFiles.deleteRecursively(directory.resolve("n1"), RecursiveDeleteOption.ALLOW_INSECURE);
+        start("n1", "n3");
+        rebuildThroughN3(Map.of("root", Instant.EPOCH));
+        assertThat(clusters.get("n3").map().shards()).containsOnlyKeys(1);
+
+        start("n2", "n4", "n5");
+        List.of("n2", "n4", "n5").forEach(node -> clusters.get(node).attach(new FitParts()));
+
+        await().atMost(PATIENCE).until(() -> clusters.get("n3").map().shards().containsKey(2));
+        assertThat(clusters.get("n3").splits().originOf(2)).isPresent();
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> replication.get("n3").groups().propose(2, HELLO).join(), HELLO::equals);
+        assertThat(configured)
+                .noneMatch(node -> Files.exists(directory.resolve(node.id()).resolve("replicas/abandoned")));
+    }
+
+    private void rebuildThroughN3(Map<String, Instant> parts) {
+        ClusterService survivor = clusters.get("n3");
+        survivor.attach(new FitParts());
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> survivor.admin().planRebuild().size() == 2);
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .untilAsserted(() -> survivor.admin().rebuild(parts, true));
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> survivor.latestMap().version() > 1_000_000);
     }
 
     private void addShard(String via) {

@@ -2,6 +2,7 @@ package io.tallyhouse.membership;
 
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.model.catalog.ShardSplit;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -49,6 +50,11 @@ final class FitParts implements LocalParts {
     @Override
     public Map<String, Double> figures() {
         return Map.of();
+    }
+
+    @Override
+    public boolean countsOn(ShardSplit split) {
+        return true;
     }
 
     @Override

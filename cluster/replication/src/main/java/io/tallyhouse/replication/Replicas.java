@@ -43,7 +43,10 @@ public interface Replicas {
      */
     void identify(int group, long identity);
 
-    /** The cluster no longer has the group. This node forgets it, and sets its rows aside. */
+    /** Stops routing to the group and stops this node's replica, whose disk stays as it is. */
+    void forget(int group);
+
+    /** The same, and sets its rows aside, since the cluster no longer has the group. */
     void abandon(int group);
 
     /** The groups of which this node's disk has anything. It waits for the disk. */

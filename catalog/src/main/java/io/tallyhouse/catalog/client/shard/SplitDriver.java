@@ -61,6 +61,11 @@ public record SplitDriver(ShardClient shards) {
         return false;
     }
 
+    public boolean hasBegun(ShardSplit split) {
+        Share parent = shards.share(split.getParent());
+        return Shares.hasGiven(parent, split.getChild()) || Shares.keepsCopyFor(parent, split.getChild());
+    }
+
     /** Lets the parent delete its copy. Call it once the child serves, and before the map says that the split is done. */
     public void release(ShardSplit split) {
         take(

@@ -28,7 +28,7 @@ public final class Reconciler {
     /** Of the groups in the last map, by number. */
     private final List<Long> identities = new ArrayList<>();
 
-    private boolean hasLookedForStrays;
+    private int losses;
 
     public Reconciler(String self, Replicas replicas, IntFunction<StateMachine> machines) {
         this.self = self;
@@ -39,7 +39,7 @@ public final class Reconciler {
     public synchronized void follow(List<Assignment> groups, int openShards, boolean established) {
         for (int group = 0; group < identities.size(); group++) {
             if (group >= groups.size() || groups.get(group).identity() != identities.get(group)) {
-                abandonFrom(group);
+                forgetFrom(group);
             }
         }
         for (int group = 0; group < groups.size(); group++) {
@@ -66,21 +66,20 @@ public final class Reconciler {
         }
     }
 
-    /**
-     * Sets aside what the disk had at the start of groups that the map lacks.
-     *
-     * @param catchUp makes this follow the root group's own map, since the node's copy is only a hint
-     */
-    public void abandonStrays(Runnable catchUp) {
-        if (!hasLookedForStrays) {
-            Set<Integer> stored = replicas.stored();
-            if (stored.stream().anyMatch(this::isUnmapped)) {
-                catchUp.run();
-                synchronized (this) {
-                    stored.stream().filter(this::isUnmapped).forEach(replicas::abandon);
-                }
-            }
-            hasLookedForStrays = true;
+    /** It changes whenever the map loses groups. */
+    public synchronized int losses() {
+        return losses;
+    }
+
+    /** The groups that this node's disk has and the map lacks. It waits for the disk. */
+    public List<Integer> strays() {
+        return replicas.stored().stream().filter(this::isUnmapped).toList();
+    }
+
+    /** Sets their rows aside, unless the map has them again or has lost others since. */
+    public synchronized void abandon(List<Integer> strays, int asOfLosses) {
+        if (losses == asOfLosses) {
+            strays.stream().filter(this::isUnmapped).forEach(replicas::abandon);
         }
     }
 
@@ -124,12 +123,19 @@ public final class Reconciler {
     }
 
     /** Groups are only ever added at the end, so a map that has lost one has lost all that followed it. */
-    private void abandonFrom(int first) {
+    private void forgetFrom(int first) {
+        losses++;
         while (identities.size() > first) {
-            identities.removeLast();
-            hosted.remove(identities.size());
-            unwanted.remove(identities.size());
-            replicas.abandon(identities.size());
+            long identity = identities.removeLast();
+            int group = identities.size();
+            hosted.remove(group);
+            unwanted.remove(group);
+            // Rows without an identity could not wait for a verdict, since they would pass for the next group's.
+            if (identity == 0) {
+                replicas.abandon(group);
+            } else {
+                replicas.forget(group);
+            }
         }
     }
 

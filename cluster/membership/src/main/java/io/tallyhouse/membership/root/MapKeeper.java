@@ -29,6 +29,7 @@ public final class MapKeeper implements Cluster {
 
     private final ClusterHome home;
     private final MapFile file;
+    private final MapFile beforeLoss;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private volatile Copy copy;
     private volatile boolean seeking;
@@ -37,6 +38,7 @@ public final class MapKeeper implements Cluster {
     public MapKeeper(ClusterHome home) throws IOException {
         this.home = home;
         this.file = new MapFile(home.mapFile());
+        this.beforeLoss = new MapFile(home.mapFile().resolveSibling("map-before-loss"));
         this.copy = new Copy(file.read().orElse(Topology.NONE));
         enterClusterOf(copy.topology());
     }
@@ -60,6 +62,16 @@ public final class MapKeeper implements Cluster {
     public boolean cannotSave() {
         return unsaved.filter(since -> since.elapsed().compareTo(LONGEST_SAVE) > 0)
                 .isPresent();
+    }
+
+    /** The last map that had more shards than the next, which only a rebuilt root group can bring about. */
+    public Optional<Topology> mapBeforeLoss() {
+        try {
+            return beforeLoss.read();
+        } catch (IOException problem) {
+            throw Failure.UNAVAILABLE.because(
+                    "cannot read " + beforeLoss.path() + ": " + problem.getMessage(), problem);
+        }
     }
 
     public Level preparedLevel() {
@@ -107,6 +119,9 @@ public final class MapKeeper implements Cluster {
             unsaved = unsaved.or(() -> Optional.of(Stopwatch.createStarted()));
             try {
                 enterClusterOf(offered);
+                if (offered.groups().size() < topology().groups().size()) {
+                    beforeLoss.write(topology());
+                }
                 file.write(offered);
                 unsaved = Optional.empty();
             } catch (IOException problem) {

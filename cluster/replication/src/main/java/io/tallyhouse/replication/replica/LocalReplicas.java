@@ -250,9 +250,16 @@ public final class LocalReplicas implements AutoCloseable {
         }
     }
 
+    public synchronized void forget(int group) {
+        haveRun.remove(group);
+        Replica replica = replicas.remove(group);
+        if (replica != null) {
+            retirements.put(group, replica.close());
+        }
+    }
+
     public synchronized void abandon(int group) {
         identify(group, NO_GROUPS_IDENTITY);
-        haveRun.remove(group);
         retire(group);
     }
 

@@ -50,8 +50,14 @@ public final class ReplicaControl implements Replicas {
     }
 
     @Override
-    public void abandon(int group) {
+    public void forget(int group) {
         router.forget(group);
+        local.forget(group);
+    }
+
+    @Override
+    public void abandon(int group) {
+        forget(group);
         local.abandon(group);
     }
 

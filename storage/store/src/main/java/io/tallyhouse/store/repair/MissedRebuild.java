@@ -69,7 +69,9 @@ record MissedRebuild(StoreDisk disk, Coordinator coordinator, Holdings holdings,
             Map<String, Report> well,
             long generation) {
         List<String> others = holders.all().stream().filter(well::containsKey).toList();
-        if (others.isEmpty() && holders.all().size() > 1) {
+        if (others.isEmpty()
+                && holders.all().size() > 1
+                && holders.all().contains(coordinator.peers().self())) {
             throw Failure.UNAVAILABLE.because("none of %s can say what a rebuild has kept".formatted(holders.all()));
         }
         PeerReplies replies = coordinator
