@@ -10,4 +10,4 @@
 
 **A wrong guess.** We meant to distrust the doubtful bounds of old files everywhere, manifests included. But a manifest's name has a hash of its bytes, and the catalog keeps such names, so that would have broken lists that are in use.
 
-**Tests.** `StatedFilesTest#boundsThatLeaveOutARowGroupHideNoRow` and `#wrongBoundsHideNoRowInAnyForm`, `SqlReadsIT#aDeleteChecksTheBoundsThatAnEarlierReleaseLetPass`, and `RowExpiryTest#unlessNothingHasProvedItsBounds`. `SqlReadsIT#norIfTheFooterHasNone` was an expected failure.
+**Tests.** `StatedFilesTest#boundsThatLeaveOutARowGroupHideNoRow` and `#wrongBoundsHideNoRowInAnyForm`, `SqlReadsIT#aDeleteChecksTheBoundsThatAnEarlierReleaseLetPass`, and `RowExpiryTest#unlessNothingHasProvedItsBounds`. `RefusedDropsTest` and `StatedFilesTest#compactionRewritesTheFilesOfABackupThatTheirFootersDoNotBearOut` cover engines. `SqlReadsIT#norIfTheFooterHasNone` was an expected failure.

@@ -70,3 +70,11 @@ Apart from random ids and times they were equal byte for byte, and they left the
 | `delete("s != 'keep'")` on a file with nulls and no `'keep'` | a `delete` that drops a file with a null | `delete("id < 5")` |
 | `overwrite(rows, "s != 'keep'")` before 0.12 | a `delete` of every file, then an `append` | `overwrite(rows)` |
 | `delete("s = 'a' or (s is null and id = 7)")` | a rewrite without the `'a'` and null rows | `delete("id > 1")` |
+
+## A further attempt
+
+We let the refusal of releases before 0.12 cover a column that has nothing but nulls too, which ends the first loss in that table for them. The price is that their rightful drops of such files are refused as well, with the same ways round.
+The test's case for 0.11 was an expected failure before.
+
+The rest has no fix on the server. Each pair of requests in the table is equal byte for byte, and so are the tables before them, so any rule gives both the same answer. To stop a loss, it must refuse its twin.
+That is the plain `overwrite(rows)` of 0.11, any delete by 0.12 of a file that has a null, or any rewrite of a file that has one. The last two have no release to upgrade to. They all stay open.

@@ -15,7 +15,9 @@ We did not hide the bounds of equality deletes instead. That would fail PyIceber
 
 **Cost.** Such a commit lists the table's delete files, and then the data files of the partitions that have equality deletes. We did not measure that.
 A rewrite is also refused if the bounds overlap but no key matches, and a later PyIceberg that applies equality deletes will be refused until the rule names a version.
-A proxy that drops both headers turns the check off.
+
+**Behind a proxy.** One that dropped both headers turned the check off. A commit that names no Iceberg library now counts as an old PyIceberg's if its manifest list has PyIceberg's form of name, `snap-ID-0-UUID.avro`. That brings all the guards for old releases.
+Checking every unnamed client instead would have refused the rightful rewrites of engines that apply equality deletes. The test below has a case for it.
 
 **Older releases.** At first we read only `X-Client-Version`, and a second tester suspected that this missed them. Their source shows that it did: 0.7 to 0.9 send `0.14.1` there, and 0.10 sends no such header.
 All of them name themselves in `User-Agent`. We did not run them. `test_nor_does_a_release_that_names_itself_only_as_the_user_agent` gives 0.11 the headers of 0.9, and failed before we read the second header.

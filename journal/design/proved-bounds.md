@@ -34,6 +34,15 @@ It lists the files twice, so that the table's writers do not wait for those read
 Pruning cannot read footers, since it runs in the shard. For a file without the mark it ignores the bounds that stock writers get wrong, which are those of text, bytes and floats, unless the file states just one row group. The same goes for the chunks that hold such a file.
 SQL then opens the file, and skips its row groups by the footer.
 
+## Engines and old files
+
+Manifests go on showing an old file's bounds, since their bytes must not change. A new series of manifests would have made every table render anew, and would have cost all large old files their bounds of text for good. So the few bad files are mended instead.
+
+When a shard reaches level 7, it gives each of its older tables the look that follows a widening. So it does after a restore in such a table, and when a backup or a copy brings unmarked files. Compaction reads the footer of each unmarked file that it did not write itself, and rewrites the file unless that proves its statistics.
+This also ends the hiding of rows by any other wrong bounds. It costs one footer for each such file, once, and was not timed. No removal depends on it.
+
+Until then, or while compaction is off, an engine's commit gets 400 if it drops a file of several row groups whose footer does not prove its bounds of text or floats. That reads those files' footers, and nothing for an append. PyIceberg's overwrite of a whole table is let through.
+
 ## What cannot be proved
 
 A footer whose own statistics are wrong makes every Parquet reader skip rows, whatever the catalog says. No footer counts NaNs, so that count is believed, and nothing is removed by the bounds of a float. `check --rows` names both kinds of file.

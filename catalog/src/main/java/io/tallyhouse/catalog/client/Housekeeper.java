@@ -24,6 +24,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -158,9 +159,11 @@ public final class Housekeeper implements AutoCloseable {
     }
 
     private boolean isWalkDue(Census census) {
-        int rules = groups.has(Change.OLD_RECEIPTS_FADE)
-                ? Change.OLD_RECEIPTS_FADE.level().rules()
-                : CommandRules.RELEASE_0_5;
+        int rules = Stream.of(Change.MENDED_STATISTICS, Change.OLD_RECEIPTS_FADE)
+                .filter(groups::has)
+                .mapToInt(change -> change.level().rules())
+                .max()
+                .orElse(CommandRules.RELEASE_0_5);
         return census.getTables() > 0 && census.getWalkedForRules() < rules;
     }
 }

@@ -97,7 +97,7 @@ public final class MemoryCatalog {
     }
 
     /** From now on, commands are as the release with these {@link CommandRules} logged them. */
-    void followRules(int release) {
+    public void followRules(int release) {
         rules = release;
     }
 

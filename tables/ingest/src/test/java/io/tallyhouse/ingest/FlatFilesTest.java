@@ -169,6 +169,7 @@ class FlatFilesTest {
                 .withCompressionCodec(codec)
                 .withDictionaryEncoding(withDictionaries)
                 .withStatisticsEnabled(withStatistics)
+                .withStatisticsEnabled("token", false)
                 .withBloomFilterEnabled("text", withStatistics)
                 .withMaxBloomFilterBytes(64)
                 // Checksums would stop most mutations before any value was looked at.

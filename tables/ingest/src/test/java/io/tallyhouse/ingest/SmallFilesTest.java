@@ -213,6 +213,7 @@ class SmallFilesTest {
                 .withType(type)
                 .withCompressionCodec(codec)
                 .withDictionaryEncoding(withDictionaries)
+                .withStatisticsEnabled("token", false)
                 // Checksums would stop most mutations before any decoder saw them.
                 .withPageWriteChecksumEnabled(false)
                 .withPageRowCountLimit(ROWS * 2 / 3)

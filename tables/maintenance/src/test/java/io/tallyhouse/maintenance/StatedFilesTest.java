@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.table.MemoryCatalog;
 import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.data.columns.KnownUploads;
 import io.tallyhouse.data.columns.Numbering;
@@ -19,7 +21,10 @@ import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.Receipt;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.model.upgrade.Level;
+import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +85,37 @@ class StatedFilesTest {
         table.remove(table.append(3));
 
         assertThat(matching(table, Expressions.greaterThan("region", "x"))).hasSize(files.length);
+    }
+
+    @Test
+    void compactionRewritesTheFilesOfABackupThatTheirFootersDoNotBearOut() {
+        StockTable table = warehouse.createTable(Map.of());
+        FileEntry sound = stating(table.writer.data(List.of(table.row(1L, "eu"))), 1, 1L);
+        table.appendUnproved(sound, untrue(table));
+
+        assertMended(table);
+        assertThat(table.livePaths()).contains(sound.getPath());
+
+        warehouse.catalog.commits().restore(table.ref, 1, List.of());
+        assertMended(table);
+    }
+
+    @Test
+    void andThoseOfAnIdleTableOnceTheLevelHasRisen() {
+        warehouse.memory.groups().setLevel(Level.SIX);
+        warehouse.memory.followRules(Level.SIX.rules());
+        StockTable table = warehouse.createTable(Map.of());
+        table.appendUnseen(untrue(table));
+        warehouse.advance(Duration.ofDays(1));
+        warehouse.maintain();
+        assertThat(matching(table, Expressions.equal("id", 9))).isEmpty();
+
+        warehouse.memory.groups().setLevel(Level.SEVEN);
+        warehouse.memory.followRules(Level.SEVEN.rules());
+        new TableShards(warehouse.memory.groups(), () -> MemoryCatalog.SHARDS, warehouse.store, Settings.DEFAULTS)
+                .walkAfterUpgrade(table.id.shard());
+
+        assertMended(table);
     }
 
     @Test
@@ -175,6 +211,16 @@ class StatedFilesTest {
 
         remove(table, Expressions.lessThan("id", 2));
         assertThat(table.dataFiles()).hasSize(1);
+    }
+
+    private static FileEntry untrue(StockTable table) {
+        return stating(table.writer.data(List.of(table.row(9L, "eu"))), 1, 1L);
+    }
+
+    private void assertMended(StockTable table) {
+        warehouse.advance(Duration.ofMinutes(1));
+        warehouse.maintain();
+        assertThat(matching(table, Expressions.equal("id", 9))).hasSize(1);
     }
 
     private StockTable partitioned(UnaryOperator<PartitionSpec.Builder> fields) {

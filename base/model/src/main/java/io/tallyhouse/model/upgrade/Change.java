@@ -70,6 +70,7 @@ public enum Change {
     KEPT_DROPS_UNCAPPED(Level.SEVEN, "keeping the rows of every drop"),
     DOUBTED_GRANTS(Level.SEVEN, "noting a granted name that a kept drop had as the other kind"),
     WHOLE_CASCADES(Level.SEVEN, "dropping a namespace with all that is in it, or else nothing"),
+    MENDED_STATISTICS(Level.SEVEN, "rewriting the files whose statistics their footers do not bear out"),
     ;
 
     private final Level level;

@@ -265,7 +265,9 @@ public final class Committer implements Commits {
         CommitPlan plan = new CommitPlan(withoutFiles);
         StagedCommit stage = new StagedCommit(shards, TableRef.byId(table), random);
         CommitParts parts = new CommitParts(CommitParts.CHANGES, stage::add);
+        boolean hasUnproved = false;
         for (List<FileEntry> batch : batches) {
+            hasUnproved |= batch.stream().anyMatch(file -> file.getColumnsCount() > 0 && !file.getStatisticsProved());
             List<FileChanges.Addition.Builder> files = plan.passThrough(batch);
             if (checkedAtIndex != 0) {
                 rechecks.requireUnknown(table, files);
@@ -275,6 +277,7 @@ public final class Committer implements Commits {
         }
         TableCommand.Land.Builder land = TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
         land.getHeaderBuilder()
+                .setAddsUnprovedFiles(hasUnproved && shards.has(Change.MENDED_STATISTICS))
                 .setNamesCheckedVersion(
                         columns.presentLayout(table).definition().getVersion());
         return stage.finish(land, parts.last());

@@ -289,6 +289,9 @@ public final class CommitApplier {
         if (header.getRestore() && added.stream().anyMatch(files -> files.getDataFiles() > 0)) {
             Chores.noteRevival(table);
         }
+        if (header.getAddsUnprovedFiles()) {
+            Chores.noteUnprovedFiles(table);
+        }
         DefinitionVersions.listSpecs(table, header.getAddedSpecsList());
         columns.store(table);
         if (added.isEmpty()) {

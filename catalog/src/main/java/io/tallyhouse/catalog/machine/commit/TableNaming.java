@@ -35,7 +35,7 @@ public final class TableNaming {
                     Definition.getDefaultInstance(), create.getDefinition().getNext());
         }
         table.editHead().setIsView(create.getView()).setUpdatedAtMs(table.now.wallTimeMs());
-        table.row.setNameDeadlineMs(create.getDeadlineMs());
+        table.row.setNameDeadlineMs(create.getDeadlineMs()).setHasOnlyProvedFiles(table.has(Change.MENDED_STATISTICS));
         DefinitionVersions.write(table, create.getDefinition(), create.getOptions());
         if (create.getDefinition().getSkipsIdsThrough() > 0 && table.has(Change.COPIED_HISTORY)) {
             Rebuilds.skipIds(create.getDefinition().getSkipsIdsThrough(), table.row);

@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.machine.dispatch;
 import io.tallyhouse.catalog.machine.commit.HeadRemovals;
 import io.tallyhouse.catalog.machine.files.TableEdit;
 import io.tallyhouse.catalog.machine.files.TableView;
+import io.tallyhouse.catalog.machine.retention.Chores;
 import io.tallyhouse.catalog.machine.retention.OldReceipts;
 import io.tallyhouse.catalog.machine.rows.Censuses;
 import io.tallyhouse.catalog.machine.rows.ShardLevel;
@@ -44,6 +45,15 @@ public final class UpgradeWalk {
             boolean mayHaveReceipts = fadesReceipts && OldReceipts.mayExist(view);
             if (view.has(Change.METERING) && TableMeters.uncountedBytes(stored) != 0) {
                 TableEdits.save(TableEdits.open(each, stored, command.getPolicy(), now, rows));
+                stored = Objects.requireNonNull(TableRows.stored(each, rows));
+            }
+            if (Chores.mayHaveUnprovedFiles(view)
+                    && !view.isDropped()
+                    && view.head().getTotals().getDataFiles() > 0) {
+                TableEdit table = TableEdits.open(each, stored, command.getPolicy(), now, rows);
+                Chores.noteUnprovedFiles(table);
+                Chores.planCompaction(table);
+                TableEdits.save(table);
                 stored = Objects.requireNonNull(TableRows.stored(each, rows));
             }
             if (mayHaveReceipts || HeadRemovals.dueMs(view).isPresent()) {

@@ -169,16 +169,35 @@ public final class Chores {
         }
     }
 
-    /** The files that the head's restore brought back may be from before a widening. */
+    /** They are looked over as narrow ones are, and rewritten if their footers do not bear their statistics out. */
+    public static void noteUnprovedFiles(TableEdit table) {
+        table.row.clearHasOnlyProvedFiles();
+        noteFilesAfter(table, 0, false);
+    }
+
+    public static boolean mayHaveUnprovedFiles(TableView table) {
+        return table.has(Change.MENDED_STATISTICS) && !table.row.getHasOnlyProvedFiles();
+    }
+
+    /** The files that the head's restore brought back may be from before a widening, or be unproved. */
     public static void noteRevival(TableEdit table) {
-        if (table.follows(CommandRules.RELEASE_0_5) && Definitions.edition(table.definition()) > 0) {
-            long head = table.head().getSnapshotId();
+        boolean mayBeNarrow = table.follows(CommandRules.RELEASE_0_5) && Definitions.edition(table.definition()) > 0;
+        if (mayBeNarrow || mayHaveUnprovedFiles(table)) {
             long after = table.head().hasNarrowFiles()
                     ? table.head().getNarrowFiles().getAfterSnapshot()
-                    : head - 1;
-            noteWidening(table);
-            table.editHead().getNarrowFilesBuilder().setAfterSnapshot(after);
+                    : table.head().getSnapshotId() - 1;
+            noteFilesAfter(table, after, mayBeNarrow);
         }
+    }
+
+    private static void noteFilesAfter(TableEdit table, long snapshotId, boolean mayBeNarrow) {
+        boolean hadNarrow =
+                table.head().hasNarrowFiles() && !table.head().getNarrowFiles().getAreOnlyUnproved();
+        noteWidening(table);
+        table.editHead()
+                .getNarrowFilesBuilder()
+                .setAfterSnapshot(snapshotId)
+                .setAreOnlyUnproved(!mayBeNarrow && !hadNarrow);
     }
 
     /** Turning it off forgot the next look, which may have been for erasure or for a quiet partition. */

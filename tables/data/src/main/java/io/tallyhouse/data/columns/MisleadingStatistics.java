@@ -13,17 +13,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TField;
@@ -109,13 +110,16 @@ public final class MisleadingStatistics {
     }
 
     private static void mend(SchemaElement leaf, ColumnMetaData chunk) {
+        boolean isUuid = leaf.isSetLogicalType() && leaf.logicalType.isSetUUID();
+        if (isUuid) {
+            hideDictionary(chunk);
+        }
         Statistics statistics = chunk.statistics;
         if (statistics == null) {
             return;
         }
-        if (leaf.isSetLogicalType()
-                && leaf.logicalType.isSetUUID()
-                && !holdIfSigned(statistics.getMin_value(), statistics.getMax_value())) {
+        // Iceberg's Java library compares UUIDs as signed, so any bounds mislead it about a constant of the other sign.
+        if (isUuid) {
             statistics.unsetMin();
             statistics.unsetMax();
             statistics.unsetMin_value();
@@ -128,12 +132,13 @@ public final class MisleadingStatistics {
         }
     }
 
-    /** Iceberg's Java library compares each half of a UUID as a signed number. */
-    private static boolean holdIfSigned(byte @Nullable [] lower, byte @Nullable [] upper) {
-        return lower != null
-                && upper != null
-                && (lower[0] ^ upper[0]) >= 0
-                && (lower[Long.BYTES] ^ upper[Long.BYTES]) >= 0;
+    /** That library also skips a row group by its dictionary, unless the footer says that some pages may have none. */
+    public static void hideDictionary(ColumnMetaData chunk) {
+        chunk.unsetEncoding_stats();
+        if (!chunk.encodings.contains(Encoding.PLAIN)) {
+            chunk.setEncodings(Stream.concat(chunk.encodings.stream(), Stream.of(Encoding.PLAIN))
+                    .toList());
+        }
     }
 
     private static byte[] from(FileChannel file, long offset) throws IOException {

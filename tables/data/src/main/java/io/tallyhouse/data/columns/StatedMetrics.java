@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
 
 /** Compares the statistics that a commit states for a file with its footer's, since wrong ones would hide its rows from filters. */
 public final class StatedMetrics {
@@ -32,6 +34,20 @@ public final class StatedMetrics {
                                 shown.getOrDefault(stated.getFieldId(), ColumnMetrics.getDefaultInstance()),
                                 file))
                 .toList();
+    }
+
+    /** Whether the footer leaves any of the file's statistics unproved. Engines are shown no bounds of UUIDs. */
+    public static boolean mayMislead(FileEntry file, Footers.Stored footer, TableColumns columns, Schema schema) {
+        FileEntry.Builder shown = file.toBuilder().clearColumns();
+        for (ColumnMetrics column : file.getColumnsList()) {
+            Type type = schema.findType(column.getFieldId());
+            if (type != null && type.typeId() != Type.TypeID.UUID) {
+                shown.addColumns(column);
+            }
+        }
+        return columns.identifyIfReadable(footer.root())
+                .filter(root -> proved(shown.build(), footer.metrics(), root).size() < shown.getColumnsCount())
+                .isPresent();
     }
 
     /** Whether the receipt shows that all are {@link #proved}. If not, only the footer can tell. */

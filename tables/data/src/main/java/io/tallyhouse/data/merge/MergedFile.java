@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.data.columns.EscapedNames;
+import io.tallyhouse.data.columns.MisleadingStatistics;
 import io.tallyhouse.data.parquet.FooterColumn;
 import io.tallyhouse.data.parquet.MeasuredFile;
 import io.tallyhouse.data.parquet.RowWriter;
@@ -72,6 +73,9 @@ public record MergedFile(ByteString content, FileEntry entry) {
                 ColumnMetaData chunk = chunks.write(column)
                         .setType(footer.schema.get(index + 1).type)
                         .setStatistics(statistics(column, extremes, field.type()));
+                if (field.type().typeId() == Type.TypeID.UUID) {
+                    MisleadingStatistics.hideDictionary(chunk);
+                }
                 group.addToColumns(new ColumnChunk(0).setMeta_data(chunk));
                 group.total_byte_size += chunk.total_uncompressed_size;
                 measure(metrics, field, modes.columnMode(field.fieldId()), chunk, extremes);

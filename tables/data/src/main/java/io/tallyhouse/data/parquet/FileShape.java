@@ -27,6 +27,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,7 +155,9 @@ public final class FileShape {
         List<FooterColumn> columns = new ArrayList<>(leaves.size());
         for (Leaf leaf : leaves) {
             FooterColumn column = FooterColumn.of(footer, leaf.position(), leaf.type(), leaf.mayBeNull());
-            if ((leaf.provesPresence() && column.nulls() != 0) || isOutOfRange(column, leaf.type())) {
+            if ((leaf.provesPresence() && column.nulls() != 0)
+                    || isOutOfRange(column, leaf.type())
+                    || misleadsSpark(footer, leaf)) {
                 return Optional.empty();
             }
             columns.add(column);
@@ -182,6 +185,20 @@ public final class FileShape {
             }
         }
         return true;
+    }
+
+    /** It compares UUIDs as signed when it skips a row group, by its bounds or by its dictionary. */
+    private static boolean misleadsSpark(PostedFooter footer, Leaf leaf) {
+        return leaf.type().typeId() == Type.TypeID.UUID
+                && footer.groups().stream()
+                        .map(group -> PostedFooter.chunk(group, leaf.position()))
+                        .anyMatch(chunk -> hasBounds(chunk) || PageKinds.mayShowWholeDictionary(chunk));
+    }
+
+    private static boolean hasBounds(ThriftStruct chunk) {
+        ThriftStruct statistics = chunk.struct(ColumnMetaData._Fields.STATISTICS);
+        return statistics != null
+                && (statistics.has(Statistics._Fields.MIN_VALUE) || statistics.has(Statistics._Fields.MIN));
     }
 
     private static boolean isOutOfRange(FooterColumn column, Type type) {

@@ -80,6 +80,13 @@ final class PageKinds {
                 && (!chunk.has(ColumnMetaData._Fields.ENCODING_STATS) || counted == kinds);
     }
 
+    /** Whether a reader may take the chunk's dictionary for all its values. */
+    static boolean mayShowWholeDictionary(ThriftStruct chunk) {
+        long listed = listedIn(chunk);
+        return (listed & BY_DICTIONARY) != 0
+                && (chunk.has(ColumnMetaData._Fields.ENCODING_STATS) || (listed & ofData(Encoding.PLAIN)) == 0);
+    }
+
     /** A reader that is told of no other encoding looks for a value only in the dictionary. */
     static boolean isCounted(ThriftStruct dataPage, ThriftStruct chunk) {
         long kind = of(dataPage);

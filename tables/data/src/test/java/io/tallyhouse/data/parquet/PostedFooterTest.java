@@ -6,6 +6,7 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.sun.management.ThreadMXBean;
 import io.tallyhouse.model.RequestException;
@@ -39,6 +40,7 @@ import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageEncodingStats;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SizeStatistics;
@@ -71,8 +73,8 @@ class PostedFooterTest {
         assertThat(described.partition().get(0, Long.class)).isEqualTo(3000);
         assertThat(described.valueCounts()).isEqualTo(written.valueCounts());
         assertThat(described.nullValueCounts()).isEqualTo(written.nullValueCounts());
-        assertThat(described.lowerBounds()).hasSize(6).isEqualTo(written.lowerBounds());
-        assertThat(described.upperBounds()).hasSize(6).isEqualTo(written.upperBounds());
+        assertThat(described.lowerBounds()).hasSize(5).isEqualTo(Maps.filterKeys(written.lowerBounds(), id -> id != 6));
+        assertThat(described.upperBounds()).hasSize(5).isEqualTo(Maps.filterKeys(written.upperBounds(), id -> id != 6));
         assertThat(described.nanValueCounts()).isEmpty();
     }
 
@@ -113,8 +115,8 @@ class PostedFooterTest {
 
         DataFile described = describe(changed, BY_THOUSAND).orElseThrow();
 
-        assertThat(described.lowerBounds()).containsOnlyKeys(1, 4, 5, 6);
-        assertThat(described.upperBounds()).containsOnlyKeys(1, 4, 5, 6);
+        assertThat(described.lowerBounds()).containsOnlyKeys(1, 4, 5);
+        assertThat(described.upperBounds()).containsOnlyKeys(1, 4, 5);
         assertThat(described.nullValueCounts()).containsOnlyKeys(1, 3, 4, 5, 6);
     }
 
@@ -151,6 +153,22 @@ class PostedFooterTest {
         }
         assertThat(describe(withFooter(footer -> firstChunk(footer).unsetEncoding_stats()), BY_THOUSAND))
                 .isPresent();
+    }
+
+    @Test
+    void andUuidsThatSparkWouldSkipByTheirBoundsOrTheirDictionary() throws IOException {
+        byte[] bounded = withFooter(
+                footer -> statistics(footer, 5).setMin_value(new byte[16]).setMax_value(new byte[16]));
+        byte[] withDictionary = withFooter(footer -> footer.row_groups
+                .getLast()
+                .columns
+                .get(5)
+                .meta_data
+                .setEncoding_stats(List.of(new PageEncodingStats(PageType.DATA_PAGE, Encoding.PLAIN, 1)))
+                .addToEncodings(Encoding.RLE_DICTIONARY));
+
+        assertThat(describe(bounded, BY_THOUSAND)).isEmpty();
+        assertThat(describe(withDictionary, BY_THOUSAND)).isEmpty();
     }
 
     @Test

@@ -102,6 +102,10 @@ public record CommitRequest(
         return snapshotsWith("spark.app.id");
     }
 
+    public List<org.apache.iceberg.Snapshot> snapshotsByTrino() {
+        return snapshotsWith("trino_query_id");
+    }
+
     private List<org.apache.iceberg.Snapshot> snapshotsWith(String summaryKey) {
         return updates(AddSnapshot.class).stream()
                 .map(AddSnapshot::snapshot)

@@ -95,7 +95,7 @@ final class Translation {
             edit.ifPresent(DefinitionEdit::requireClientsSpecIds);
             TableLayout layout = edit.isPresent() ? layouts.after(table, change.build()) : layouts.of(table, present);
             commit.setHoldsHead(true);
-            CommitChecks checks = new CommitChecks(request, tables, listing, layout);
+            CommitChecks checks = new CommitChecks(request, tables, store, listing, layout);
             ManifestDiff diff = new ManifestDiff(table, layout, sent, memory, checks::noteFormerFile);
             commit.addAllSnapshots(snapshots.read(
                     sent,
@@ -106,6 +106,7 @@ final class Translation {
                     () -> TypeChanges.keepsMeaning(
                             base.get().schema(), layout.schema(), layout.specs().values())));
             if (!snapshots.replacesTable()) {
+                checks.refuseDropsByUnprovedBounds(commit.getSnapshotsList());
                 checks.correctForJava(commit, seen.get(), sent, diff.formerDeletes());
                 commit.getSnapshotsBuilderList().forEach(new RepeatedBatches(tables, table)::emptyIfRepeated);
                 new OvertakenDeletes(tables, keys, listing, layout).refuse(commit.getSnapshotsList());

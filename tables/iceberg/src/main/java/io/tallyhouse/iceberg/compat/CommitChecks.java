@@ -4,11 +4,15 @@ import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataOperations;
@@ -30,19 +34,27 @@ public final class CommitChecks {
     private final Tables tables;
     private final TableListing head;
     private final TableLayout layout;
+    private final Optional<PyIceberg> pyIceberg;
     private final UnreadDrops drops;
+    private final UnprovedDrops unproved;
 
-    public CommitChecks(CommitRequest request, Tables tables, TableListing head, TableLayout layout) {
+    public CommitChecks(
+            CommitRequest request, Tables tables, ObjectStore store, TableListing head, TableLayout layout) {
         this.request = request;
         this.tables = tables;
         this.head = head;
         this.layout = layout;
-        this.drops = new UnreadDrops(request.sender().pyIceberg(), layout.schema());
+        this.pyIceberg = request.sender()
+                .pyIceberg()
+                .or(() -> PyIceberg.shownBy(request.sender().userAgent(), request.updates(AddSnapshot.class)));
+        this.drops = new UnreadDrops(pyIceberg, layout.schema());
+        this.unproved = new UnprovedDrops(store, head.table(), layout);
     }
 
     /** Takes each file of the manifests that the commit drops. */
     public void noteFormerFile(ContentFile<?> file) {
         drops.note(file);
+        unproved.note(file);
     }
 
     /**
@@ -63,12 +75,25 @@ public final class CommitChecks {
                     .filter(snapshot -> DataOperations.DELETE.equals(snapshot.operation()))
                     .forEach(delete -> sent.forEachDropped(delete, layout, guarded::refuseIfUnguarded));
         }
+        request.snapshotsByTrino().stream()
+                .filter(snapshot -> DataOperations.DELETE.equals(snapshot.operation()))
+                .forEach(delete -> sent.forEachDropped(delete, layout, (file, _) -> NanDrops.refuse(file)));
         MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, head);
         commit.getSnapshotsBuilderList().forEach(draft -> misjudged.keepThoseThatApply(draft, formerDeletes));
     }
 
+    /** For a commit that does not replace the table. */
+    public void refuseDropsByUnprovedBounds(List<SnapshotDraft> drafts) {
+        unproved.refuse(drafts, index -> {
+            Operation operation = drafts.get(index).getOperation();
+            // PyIceberg has read the files that it overwrites.
+            return (operation == Operation.DELETE || (operation == Operation.OVERWRITE && pyIceberg.isEmpty()))
+                    && !UnreadDrops.replacesAllRows(drafts, index, tables.head(TableRef.byId(head.table())));
+        });
+    }
+
     public void checkForPyIceberg(List<SnapshotDraft> drafts) {
-        if (request.sender().pyIceberg().isPresent()) {
+        if (pyIceberg.isPresent()) {
             drops.refuse(drafts, tables, head.table());
             DoubledZeros.refuse(drafts, layout);
             new UnappliedDeletes(tables, head, layout.schema()).requireNoneIsCopiedOver(drafts);

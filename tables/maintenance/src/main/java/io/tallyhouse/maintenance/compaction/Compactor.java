@@ -104,7 +104,8 @@ public final class Compactor {
                 clock,
                 new Rejects(clock, metrics.counter("tallyhouse.compaction.unerasable.files")));
         this.refiling = new Refiling(lister, quietAfter, clock);
-        this.expiredRows = new ExpiredRows(clocks);
+        this.expiredRows =
+                new ExpiredRows(clocks, new Rejects(clock, metrics.counter("tallyhouse.compaction.unreadable.files")));
     }
 
     public void compact(TableId table) {
@@ -184,7 +185,8 @@ public final class Compactor {
                 && catalog.has(Change.ROW_EXPIRY)
                 && ExpiredRows.mayBeIn(catalog.tables().layout(table, head.getDefinitionVersion()));
         Outcome expired = rowsExpire && expiredRows.isLookDue(table, head.getDefinitionVersion())
-                ? Job.atHead(context, table, this::expire).orElse(Outcome.OVERTAKEN)
+                ? Job.atHead(context.with(expiredRows.unreadable()), table, this::expire)
+                        .orElse(Outcome.OVERTAKEN)
                 : Outcome.SETTLED;
         Outcome overall =
                 Collections.max(List.of(progress.outcome(), erased, retyped, expired, refileIfDue(table, head)));
@@ -255,8 +257,7 @@ public final class Compactor {
     }
 
     private Outcome expire(Job job) {
-        return runOrGiveUp(
-                job, () -> expiredRows.remove(job, context.clock().instant().plus(TURN)));
+        return runOrGiveUp(job, () -> expiredRows.remove(job, TURN));
     }
 
     private Optional<Duration> nextLook(boolean hasDeletes, boolean rowsExpire) {

@@ -3,6 +3,7 @@ package io.tallyhouse.maintenance.compaction;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.data.decoder.RowFile;
 import io.tallyhouse.data.deletes.DeleteIndex;
 import io.tallyhouse.data.pruning.Filter;
@@ -25,7 +26,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expressions;
@@ -43,16 +46,34 @@ final class ExpiredRows {
     private static final int FILES_PER_COMMIT = 500;
     private static final int REMEMBERED_TABLES = 100_000;
 
+    /** That of a listing. A file that came out of turn would only wait for the next look. */
+    private static final Comparator<FileEntry> ORDER = Comparator.comparingInt(FileEntry::getSpecId)
+            .thenComparing(FileEntry::getPartition, ByteString.unsignedLexicographicalComparator())
+            .thenComparingLong(FileEntry::getAddedSnapshot)
+            .thenComparingInt(FileEntry::getOrdinal);
+
     private record Look(long definitionVersion, Instant next) {}
 
+    /** How far an unfinished look has come, by the rule that it went by. */
+    private record Progress(long definitionVersion, LocalDate firstDay, FileEntry lastDone) {}
+
+    private final Rejects unreadable;
+    private final Cache<TableId, Progress> progress =
+            Caffeine.newBuilder().maximumSize(REMEMBERED_TABLES).build();
     private final InstantSource clock;
     private final InstantSource sureClock;
     private final Cache<TableId, Look> looks =
             Caffeine.newBuilder().maximumSize(REMEMBERED_TABLES).build();
 
-    ExpiredRows(WorkerClocks clocks) {
+    ExpiredRows(WorkerClocks clocks, Rejects unreadable) {
+        this.unreadable = unreadable;
         this.clock = clocks.running();
         this.sureClock = clocks.sure();
+    }
+
+    /** Not those of merges, since a file that cannot be copied mostly has a time that can be read. */
+    Rejects unreadable() {
+        return unreadable;
     }
 
     static boolean mayBeIn(TableLayout layout) {
@@ -67,13 +88,14 @@ final class ExpiredRows {
     }
 
     /** Makes one commit at most. */
-    Outcome remove(Job job, Instant turnEnds) {
+    Outcome remove(Job job, Duration turn) {
         Definition definition = job.layout().definition();
         Outcome outcome = RowExpiry.of(
                         definition.getPropertiesMap(), job.layout().schema())
-                .map(rule -> new Removal(job, rule, rule.firstDayKept(sureClock.instant())).run(turnEnds))
+                .map(rule -> new Removal(job, rule, rule.firstDayKept(sureClock.instant())).run(turn))
                 .orElse(Outcome.SETTLED);
         if (outcome == Outcome.SETTLED) {
+            progress.invalidate(job.table());
             looks.put(
                     job.table(),
                     new Look(definition.getVersion(), clock.instant().plus(BETWEEN_LOOKS)));
@@ -96,7 +118,7 @@ final class ExpiredRows {
             this.leastKept = rule.leastKept(firstDay);
         }
 
-        Outcome run(Instant turnEnds) {
+        Outcome run(Duration turn) {
             Schema schema = job.layout().schema();
             Predicate<FileEntry> mayKeepARow = Filter.of(
                             schema,
@@ -110,22 +132,47 @@ final class ExpiredRows {
                     .setFilterJson(Filter.of(schema, Expressions.lessThan(column.name(), leastKept))
                             .toJson());
             DeleteIndex<FileEntry> deletes = new DeleteIndex<>(entry -> entry);
+            long version = job.layout().definition().getVersion();
+            Optional<FileEntry> doneBefore = Optional.ofNullable(progress.getIfPresent(job.table()))
+                    .filter(known -> known.definitionVersion() == version
+                            && known.firstDay().equals(firstDay))
+                    .map(Progress::lastDone);
+            Instant turnEnds = Instant.MAX;
+            FileEntry lastDone = null;
             for (FileEntry file : Pages.files(job.catalog().tables(), job.table(), scan)) {
                 job.keepAlive();
-                int changed = removed.size() + added.size();
-                if (changed == FILES_PER_COMMIT
-                        || (changed > 0 && clock.instant().isAfter(turnEnds))) {
-                    return commit() ? Outcome.UNFINISHED : Outcome.OVERTAKEN;
-                }
                 if (file.getKind() != FileKind.DATA) {
                     deletes.add(file.toBuilder().clearColumns().build());
-                } else if (file.getStatisticsProved() && !mayKeepARow.test(file)) {
+                    continue;
+                }
+                if (lastDone == null) {
+                    if (doneBefore
+                            .filter(done -> ORDER.compare(file, done) <= 0)
+                            .isPresent()) {
+                        continue;
+                    }
+                    turnEnds = clock.instant().plus(turn);
+                } else if (removed.size() + added.size() == FILES_PER_COMMIT
+                        || clock.instant().isAfter(turnEnds)) {
+                    if (!commit()) {
+                        return Outcome.OVERTAKEN;
+                    }
+                    progress.put(
+                            job.table(),
+                            new Progress(
+                                    version,
+                                    firstDay,
+                                    lastDone.toBuilder().clearColumns().build()));
+                    return Outcome.UNFINISHED;
+                }
+                if (file.getStatisticsProved() && !mayKeepARow.test(file)) {
                     removed.add(file);
                 } else if (!job.isUnreadable(file)) {
                     readAndRemove(file, deletes.applyingTo(file));
                 }
+                lastDone = file;
             }
-            return (removed.isEmpty() && added.isEmpty()) || commit() ? Outcome.SETTLED : Outcome.OVERTAKEN;
+            return commit() ? Outcome.SETTLED : Outcome.OVERTAKEN;
         }
 
         private void readAndRemove(FileEntry file, List<FileEntry> deletes) {
@@ -151,20 +198,23 @@ final class ExpiredRows {
 
         /** It lands only under the rule that it was made by. */
         private boolean commit() {
-            return Replacement.send(
-                    job,
-                    Commit.newBuilder()
-                            .setReadSnapshotId(job.snapshotId())
-                            .setDefinitionVersion(job.layout().definition().getVersion())
-                            .addKeys(RequestKey.newBuilder()
-                                    .setKey("expiry-" + job.context().uuids().get()))
-                            .addAllKnownUploads(job.uploadsAmong(added))
-                            .addSnapshots(SnapshotDraft.newBuilder()
-                                    .setOperation(Operation.DELETE)
-                                    .putSummary(RowExpiry.BEFORE, firstDay.toString())
-                                    .addAllAdd(added)
-                                    .addAllRemove(Lists.transform(removed, FileEntry::getPath)))
-                            .build());
+            return (removed.isEmpty() && added.isEmpty())
+                    || Replacement.send(
+                            job,
+                            Commit.newBuilder()
+                                    .setReadSnapshotId(job.snapshotId())
+                                    .setDefinitionVersion(
+                                            job.layout().definition().getVersion())
+                                    .addKeys(RequestKey.newBuilder()
+                                            .setKey("expiry-"
+                                                    + job.context().uuids().get()))
+                                    .addAllKnownUploads(job.uploadsAmong(added))
+                                    .addSnapshots(SnapshotDraft.newBuilder()
+                                            .setOperation(Operation.DELETE)
+                                            .putSummary(RowExpiry.BEFORE, firstDay.toString())
+                                            .addAllAdd(added)
+                                            .addAllRemove(Lists.transform(removed, FileEntry::getPath)))
+                                    .build());
         }
     }
 }

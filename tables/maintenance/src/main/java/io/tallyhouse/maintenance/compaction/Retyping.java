@@ -3,12 +3,12 @@ package io.tallyhouse.maintenance.compaction;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.columns.StatedMetrics;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.data.parquet.NarrowColumns;
 import io.tallyhouse.maintenance.Pages;
 import io.tallyhouse.maintenance.compaction.PartitionCompaction.Outcome;
-import io.tallyhouse.model.catalog.ChangeScan.Direction;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.NarrowFiles;
@@ -26,14 +26,17 @@ import java.util.stream.Collectors;
 /**
  * One turn of rewriting the files that store a column in the type that it had before it was widened. PyIceberg 0.11 and 0.12
  * convert a filter's constants to each file's own types, and so miss or add rows in those. See
- * journal/bugs/pyiceberg-filters-by-a-former-type.md.
+ * journal/bugs/pyiceberg-filters-by-a-former-type.md. It also rewrites those whose statistics an earlier release took on trust,
+ * if their footers do not bear them out, since engines are shown those as they are.
  */
 final class Retyping {
     private final Job job;
     private final PartitionLister lister;
     private final Tiers tiers;
     private final Instant turnEnds;
+    private final TableColumns columns;
     private final NarrowColumns narrowColumns;
+    private boolean hasWidened;
     private boolean hasAdvanced;
 
     Retyping(Job job, PartitionLister lister, Tiers tiers, Instant turnEnds) {
@@ -41,7 +44,8 @@ final class Retyping {
         this.lister = lister;
         this.tiers = tiers;
         this.turnEnds = turnEnds;
-        this.narrowColumns = new NarrowColumns(job.layout().schema(), TableColumns.of(job.layout()));
+        this.columns = TableColumns.of(job.layout());
+        this.narrowColumns = new NarrowColumns(job.layout().schema(), columns);
     }
 
     /**
@@ -49,12 +53,9 @@ final class Retyping {
      * @param tolerating runs the work on one partition, and passes over a failure that waiting will not cure
      */
     Outcome run(NarrowFiles.Builder left, Function<Supplier<Outcome>, Outcome> tolerating) {
-        Iterable<FileEntry> added = Pages.changes(
-                job.catalog().tables(),
-                job.table(),
-                Direction.ADDED,
-                left.getAfterSnapshot(),
-                left.getThroughSnapshot());
+        hasWidened = !left.getAreOnlyUnproved();
+        Iterable<FileEntry> added = Pages.additions(
+                job.catalog().tables(), job.table(), left.getAfterSnapshot(), left.getThroughSnapshot());
         for (List<FileEntry> page : Iterables.partition(added, Pages.SIZE)) {
             job.keepAlive();
             Map<PartitionId, List<FileEntry>> partitions = page.stream()
@@ -83,15 +84,16 @@ final class Retyping {
                     && job.context().clock().instant().isAfter(turnEnds)) {
                 return Outcome.UNFINISHED;
             }
-            List<FileEntry> narrow = some.stream().filter(this::isNarrow).toList();
-            if (narrow.isEmpty()) {
+            List<FileEntry> misleading = some.stream().filter(this::misleads).toList();
+            if (misleading.isEmpty()) {
                 continue;
             }
-            if (narrow.stream().anyMatch(job::isReserved) || !partition.get().hasAllDeletes()) {
+            if (misleading.stream().anyMatch(job::isReserved)
+                    || !partition.get().hasAllDeletes()) {
                 return Outcome.UNSETTLED;
             }
             Optional<FileMerge> merge =
-                    FileMerge.write(job, narrow, partition.get().deletes(), 1, Optional.empty());
+                    FileMerge.write(job, misleading, partition.get().deletes(), 1, Optional.empty());
             if (merge.isPresent() && !new MergeCommit(job, merge.get()).land()) {
                 return Outcome.OVERTAKEN;
             }
@@ -99,13 +101,24 @@ final class Retyping {
         return Outcome.SETTLED;
     }
 
-    private boolean isNarrow(FileEntry file) {
+    private boolean misleads(FileEntry file) {
         job.keepAlive();
         ObjectStore store = job.context().store();
-        return Footers.hasTableColumns(file)
+        // Compaction measured its own files by their rows.
+        boolean mayBeMisstated = !file.getStatisticsProved()
+                && file.getColumnsCount() > 0
+                && !file.getPath().startsWith(TablePaths.COMPACTED);
+        return (hasWidened || mayBeMisstated)
+                && Footers.hasTableColumns(file)
                 && store.stat(TablePaths.key(job.table(), file.getPath()))
                         .flatMap(object -> Footers.schema(store, object, () -> {}))
-                        .filter(footer -> narrowColumns.areIn(footer.elements()))
+                        .filter(footer -> narrowColumns.areIn(footer.elements())
+                                || (mayBeMisstated
+                                        && StatedMetrics.mayMislead(
+                                                file,
+                                                footer,
+                                                columns,
+                                                job.layout().schema())))
                         .isPresent();
     }
 }

@@ -9,17 +9,24 @@ import io.tallyhouse.model.catalog.BoundOrder;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.RowExpiry;
+import io.tallyhouse.model.catalog.Totals;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.Test;
@@ -84,6 +91,52 @@ class RowExpiryTest {
         pass(Duration.ofMinutes(1));
 
         assertThat(table.ids()).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PARQUET", "AVRO", "ORC"})
+    void rowsAlsoGoFromFilesThatAMergeHasLeftAlone(FileFormat format) throws IOException {
+        Schema wider = TypeUtil.join(TIMED, new Schema(NestedField.optional(99, "extra", Types.LongType.get())));
+        for (int file = 0; file < 8; file++) {
+            List<Record> rows = List.of(
+                    StockTable.record(wider.asStruct(), 1L, null, today.minusDays(40), 7L),
+                    StockTable.record(wider.asStruct(), 2L, null, today, 7L));
+            table.append(
+                    format == FileFormat.PARQUET
+                            ? table.writer.parquet(wider, rows)
+                            : table.writer.inFormat(format, wider, rows));
+        }
+        pass(Duration.ofMinutes(20));
+        assertThat(warehouse.worker.counted("compaction.unreadable.files")).isEqualTo(8);
+
+        expireBy("day");
+        pass(Duration.ofMinutes(1));
+
+        Totals totals = table.head().getTotals();
+        assertThat(totals.getRecords() - totals.getPositionDeletes()).isEqualTo(8);
+    }
+
+    @Test
+    void aLookThatTakesManyTurnsReadsEachFileOnce() {
+        int files = 20;
+        table.partitionBy("id");
+        for (int id = 0; id < files; id++) {
+            List<Record> rows = new ArrayList<>(Collections.nCopies(100, row(id, 0)));
+            rows.add(row(id, 40));
+            table.append(rows);
+        }
+        pass(Duration.ofMinutes(20));
+        expireBy("at");
+        AtomicInteger reads = new AtomicInteger();
+        warehouse.worker.calls.on("before read", () -> {
+            reads.incrementAndGet();
+            warehouse.advance(Duration.ofSeconds(2));
+        });
+
+        pass(Duration.ofMinutes(1));
+
+        assertThat(table.ids()).hasSize(100 * files);
+        assertThat(reads).hasValue(files);
     }
 
     @Test

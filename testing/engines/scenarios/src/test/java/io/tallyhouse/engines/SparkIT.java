@@ -364,4 +364,16 @@ class SparkIT extends SparkNullsContract {
                 .allSatisfy(id -> assertThat(engine.sql("SELECT id FROM %s WHERE id = '%s'", name, id))
                         .containsExactly(id));
     }
+
+    @Test
+    void andByARangeAmongUuidsThatRepeatAndShareASign() {
+        lake.tenant()
+                .queries()
+                .in("app")
+                .run(
+                        "CREATE TABLE repeated_uuids AS SELECT '10000000-0000-4000-8000-000000000000'::UUID AS id FROM range(99)");
+
+        assertThat(engine.sql("SELECT count(id) FROM repeated_uuids WHERE id < 'f0000000-0000-4000-8000-000000000000'"))
+                .containsExactly("99");
+    }
 }

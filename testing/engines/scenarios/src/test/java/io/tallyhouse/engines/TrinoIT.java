@@ -60,11 +60,10 @@ class TrinoIT extends BatchEngineContract<Trino> {
                 .in("app")
                 .run("CREATE TABLE floats PARTITIONED BY (v) AS FROM (VALUES (1, 'nan'::DOUBLE), (2, 1)) t(id, v)");
 
-        engine.sql("DELETE FROM floats WHERE v >= 0");
+        assertThatThrownBy(() -> engine.sql("DELETE FROM floats WHERE v >= 0"))
+                .hasStackTraceContaining("partition of NaN");
 
-        KnownBug.stillFails(
-                "could not find",
-                () -> assertThat(engine.sql("SELECT id FROM floats")).containsExactly("1"));
+        assertThat(engine.sql("SELECT id FROM floats")).containsExactlyInAnyOrder("1", "2");
     }
 
     @Test
