@@ -11,6 +11,8 @@ Commands in the log and reads that have begun cannot be displaced, so the reserv
 
 We first thought of refusing whoever is above an equal share. With a thousand tiny tenants that share is 16 KB, so a modest tenant would be refused while a flood kept its 15 MB.
 
+In a rerun of the tester's load, only the heavy tenant got "not keeping up". On those starved cores the node's own admission still refused a quarter of the light tenant's commits, which is another matter.
+
 **Cost.** A map look-up and two more atomic operations for each request, which we did not time.
 
 **Tests.** `RequestQueueTest#aFullQueueMakesRoomAtTheCostOfItsHeaviestTenant` and the three after it.

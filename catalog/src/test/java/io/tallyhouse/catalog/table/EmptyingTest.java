@@ -71,6 +71,23 @@ final class EmptyingTest {
     }
 
     @Test
+    void anyNumberOfLaterFilesMayHaveGoneMeanwhile() {
+        long read = fill("f", 600, 3);
+        table.commitAfterReading(
+                fill("later", 5_200, 1),
+                draft(
+                        Operation.DELETE,
+                        List.of(),
+                        IntStream.range(1, 5_200)
+                                .mapToObj(file -> "later" + file)
+                                .toArray(String[]::new)));
+
+        table.empty(read);
+
+        assertThat(table.paths(table.head().getSnapshotId())).containsExactly("later0");
+    }
+
+    @Test
     void noStatisticCountsItsFiles() {
         table.empty(fill("f", 600, 3));
         table.append(table.data("next", 1, 20, 30));

@@ -172,7 +172,11 @@ public final class Committer implements Commits {
                     // It adds no file that could depend on a name.
                     land.getHeaderBuilder().setNamesCheckedVersion(Long.MAX_VALUE);
                     if (emptiesMany(table.id(), removal)) {
-                        return shards.execute(command(target(table)).setLand(land.setEmpties(true)))
+                        long read = removal.withoutFiles().getReadSnapshotId();
+                        land.setEmpties(true)
+                                .setRemovalsCheckedThrough(
+                                        new LaterRemovals(tables, table.id(), read).harmlessThrough());
+                        return shards.execute(command(target(table)).setLand(land))
                                 .getResult();
                     }
                     RemovedPartitions removed = new RemovedPartitions(tables, table.id(), layout, removal);

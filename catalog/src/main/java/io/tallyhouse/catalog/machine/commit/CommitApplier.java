@@ -105,7 +105,7 @@ public final class CommitApplier {
     }
 
     /** Lands a commit that removes all the files of the snapshot that it read, at a cost that does not depend on them. */
-    public static CommitResult emptying(TableEdit table, CommitHeader header) {
+    public static CommitResult emptying(TableEdit table, CommitHeader header, long removalsCheckedThrough) {
         Commit commit = header.getCommit();
         if (commit.getSnapshotsCount() != 1
                 || commit.getSnapshots(0).getOperation() != Operation.DELETE
@@ -113,7 +113,7 @@ public final class CommitApplier {
             throw Failure.INVALID.because("an emptying is one delete, and names the snapshot that it read");
         }
         CommitApplier landing = resume(table, header, begin(table, header));
-        Totals all = new FileConflicts(table, header).checkEmptying();
+        Totals all = new FileConflicts(table, header).checkEmptying(removalsCheckedThrough);
         Emptyings.requireRoom(table);
         landing.removed.getFirst().mergeFrom(all);
         landing.checkSums();

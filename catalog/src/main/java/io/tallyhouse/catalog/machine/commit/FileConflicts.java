@@ -134,9 +134,14 @@ final class FileConflicts {
     }
 
     /** For a commit that removes all the files of its read snapshot. Returns their totals. */
-    Totals checkEmptying() {
+    Totals checkEmptying(long removalsCheckedThrough) {
         SnapshotHistory.require(table, readSnapshot, true);
-        if (table.row.getLastRemoval() > readSnapshot && anyRemovedSince(_ -> true)) {
+        // A snapshot that a rebuild has lost says nothing of those that took its place.
+        long checked = removalsCheckedThrough > table.head().getSnapshotId()
+                        || table.snapshotIds().isSkipped(removalsCheckedThrough)
+                ? readSnapshot
+                : Math.max(readSnapshot, removalsCheckedThrough);
+        if (table.row.getLastRemoval() > checked && anyRemovedAfter(checked, _ -> true)) {
             throw conflict("a file that it removes was removed");
         }
         Totals all = SnapshotHistory.snapshot(table, readSnapshot).getTotals();
@@ -191,18 +196,19 @@ final class FileConflicts {
         if (!SnapshotHistory.isReadable(table, readSnapshot)) {
             throw conflict("files were removed, and that snapshot has expired,");
         }
-        if (anyRemovedSince(
+        if (anyRemovedAfter(
+                readSnapshot,
                 entry -> blindlyDeleted.contains(ByteString.copyFrom(EntryKeys.partitionPrefix(entry.key()))))) {
             throw conflict("a file that its position deletes may name was removed");
         }
     }
 
-    /** Whether the read snapshot has a file that passes the test, and that the head lacks. */
-    private boolean anyRemovedSince(Predicate<StoredEntry> test) {
+    /** Whether the read snapshot has a file that passes the test, and that was removed after this one. */
+    private boolean anyRemovedAfter(long snapshotId, Predicate<StoredEntry> test) {
         try (ChangeCursor removals = new ChangeCursor(
                 table,
                 ChangeScan.Direction.REMOVED,
-                Longs.toByteArray(readSnapshot + 1),
+                Longs.toByteArray(snapshotId + 1),
                 table.head().getSnapshotId())) {
             for (ChangeCursor.Change removal = removals.next(); removal != null; removal = removals.next()) {
                 countLater(1);

@@ -125,7 +125,7 @@ final class TableCommands {
             return StagedCommitRows.begin(table, land);
         }
         CommitResult result = land.getEmpties()
-                ? CommitApplier.emptying(table, land.getHeader())
+                ? CommitApplier.emptying(table, land.getHeader(), land.getRemovalsCheckedThrough())
                 : CommitApplier.whole(table, land.getHeader(), land.getChanges());
         if (land.getHeader().getCommit().getHoldsHead()) {
             Leases.hold(table, HoldRequest.getDefaultInstance());
