@@ -7,7 +7,7 @@ import re
 import select
 import subprocess
 import time
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, nullcontext, suppress
 from decimal import Decimal
 
 import pandas as pd
@@ -489,11 +489,14 @@ def test_a_parameter_keeps_its_text(url: str) -> None:
         assert found == [("0.01", ["\x01a\x02"])]
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason="a message has at most 2 MiB")
 def test_an_insert_can_take_over_two_mebibytes(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as db:
         db.execute("CREATE TABLE t (s text)")
         db.execute(("INSERT INTO t VALUES (%s)" + ", (%s)" * 29).encode(), ["x" * 100_000] * 30)
+        db.execute("INSERT INTO t VALUES (%s)", ["x" * 12_000_000])
+        assert db.execute("SELECT count(*), sum(length(s)) FROM t").fetchall() == [(31, 15_000_000)]
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+            db.execute("SELECT %s::int[]", ["{" + "1," * 2_000_000 + "1}"])
 
 
 EVERY_TYPE = """(b BOOLEAN, i INTEGER, l BIGINT, f REAL, d DOUBLE PRECISION, m DECIMAL(20, 4), s TEXT, raw BYTEA,
@@ -653,7 +656,7 @@ def test_a_driver_that_asks_is_told_the_types_of_parameters(url: str) -> None:
             ("INSERT INTO t (day, id) VALUES ($1, $2), ($3, length($4))", [1082, 20, 1082, 25]),
             ("UPDATE t SET day = $1, s = $2 WHERE id = ANY($3)", [1082, 25, 1016]),
             ("FROM (SELECT s AS id FROM t) WHERE id = $1", [25]),
-            ("FROM t WHERE length(s) - id = $1 AND id = $2 + 1", [25, 25]),
+            ("FROM t WHERE length(s) - id = $1 AND id = $2 + 1", [20, 25]),
             ("FROM t AS x WHERE x.id IN ($1, $2) AND day BETWEEN $3 AND $4 LIMIT $5", [20, 20, 1082, 1082, 20]),
         ]:
             db.pgconn.prepare(b"", statement.encode())
@@ -712,3 +715,105 @@ def test_describing_one_table_reads_no_other(url: str, tenant: Tenant) -> None:
         (1, "(SELECT relname, count(*) OVER () AS n FROM pg_class) WHERE relname = 'one_t' AND n = 101"),
     ]:
         assert psql(url, f"SELECT count(*) FROM {query}") == [str(count)], query
+
+
+def told_types(db: psycopg.Connection, statement: str) -> str:
+    db.pgconn.prepare(b"", statement.encode())
+    described = db.pgconn.describe_prepared(b"")
+    assert not described.error_message, statement
+    return " ".join(db.adapters.types[described.param_type(index)].name for index in range(described.nparams))
+
+
+def test_a_parameter_has_the_type_of_what_it_meets_in_the_bound_statement(url: str) -> None:
+    cases = """
+        timestamp date | FROM u, o WHERE o.made >= $1 AND u.made = $2
+        float8         | FROM (SELECT avg(n) n FROM u) WHERE n > $1
+        float8         | WITH s(n) AS (SELECT n FROM o) SELECT 1 FROM s, (SELECT id FROM u) WHERE n > $1
+        float8         | FROM (SELECT n FROM u UNION SELECT n FROM o) WHERE n > $1
+        float8 text    | FROM u WHERE detail.n > $1 AND j.n > $2
+        int8 numeric   | SELECT id FROM u GROUP BY 1 HAVING count(*) > $1 AND sum(n) > $2
+        text text      | FROM u WHERE n * $1 > 3 AND coalesce(n, $2) > 3
+        text           | FROM u, o WHERE u.n = $1 OR o.n = $1
+        text text      | WITH p AS (SELECT $1 AS name) FROM p WHERE name = $2
+        timestamp      | FROM u WHERE EXISTS (FROM o WHERE made > $1)
+        float8 float8  | FROM u WHERE $1 IN (SELECT n FROM o) OR n IN ($2, 0.5::FLOAT8)
+        text timestamp | FROM o WHERE date_trunc($1, made) > $2
+        date           | FROM u WHERE made >= $1 AND made < $1 + INTERVAL '7 days'
+        timestamp      | DELETE FROM u WHERE id IN (SELECT o.id FROM u, o WHERE o.made > $1)
+        float8         | DELETE FROM u AS o USING o AS u WHERE u.n > $1
+        int4 float8    | UPDATE u SET n = $1 FROM o WHERE o.n > $2
+        timestamp int4 | WITH s AS (FROM o WHERE made > $1) UPDATE u SET n = $2 WHERE id IN (SELECT id FROM s)
+        text float8    | INSERT INTO u (id, n) SELECT id, $1 FROM o WHERE n > $2
+        float8         | CREATE TABLE c AS FROM o WHERE n > $1
+        int4 date float8 int4 | MERGE INTO u USING o USING (id) WHEN MATCHED AND u.n > $1 THEN UPDATE SET made = $2 \
+            WHEN NOT MATCHED AND n > $3 THEN INSERT (n) VALUES ($4)"""
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE u (id INT, made DATE, n INT, detail STRUCT(n FLOAT8), j JSON)")
+        db.execute("CREATE TABLE o (id INT, made TIMESTAMP, n FLOAT8)")
+        right = {sql: types.strip() for types, sql in (line.split("|") for line in cases.strip().splitlines())}
+        assert {sql: told_types(db, sql) for sql in right} == right
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_a_parameter_keeps_its_told_type_in_its_other_places(url: str, binary: bool) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute(r"CREATE TABLE t AS SELECT 9 AS n, DATE '2000-01-03' AS day, '\x6869'::bytea AS raw")
+        query = "SELECT CASE WHEN n > $1 THEN $1 END FROM t WHERE day >= $2 AND day < $2 + INTERVAL '7 days' AND raw = $3"
+        assert told_types(db, query) == "int4 date bytea"
+        values = [(4).to_bytes(4), (1).to_bytes(4), b"hi"] if binary else [b"4", b"2000-01-02", rb"\x6869"]
+        found = db.pgconn.exec_prepared(b"", values, [int(binary)] * 3)
+        assert (found.error_message, found.get_value(0, 0)) == (b"", b"4")
+
+
+@pytest.mark.parametrize(
+    ("columns", "change", "right"),
+    [
+        ("", "ALTER TABLE t ADD c TEXT", [("a", "b")]),
+        ("", "CREATE OR REPLACE TABLE t (b TEXT, a TEXT)", [("a", "b")]),
+        ("(a, b)", "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b", [("b", "a")]),
+        ("", "ALTER TABLE t DROP a; ALTER TABLE t ADD a TEXT", []),
+        ("(a, b)", "DROP TABLE t; CREATE TABLE t (b TEXT, a TEXT)", []),
+    ],
+)
+def test_a_copy_fills_the_columns_that_it_began_with(url: str, columns: str, change: str, right: list[object]) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE t (a TEXT, b TEXT)")
+        outcome = nullcontext() if right else pytest.raises(psycopg.Error, match="while the rows were loading")
+        with outcome, db.cursor().copy(f"COPY t {columns} FROM STDIN") as copy:
+            copy.write_row(("a", "b"))
+            psql(url, change)
+        assert db.execute("SELECT a, b FROM t").fetchall() == right
+
+
+def test_a_transactions_batch_fills_the_columns_of_its_snapshot(url: str, tenant: Tenant) -> None:
+    psql(url, "CREATE TABLE t (a TEXT, b TEXT)")
+    with psycopg.connect(url) as db:
+        db.execute("FROM t")
+        psql(url, "ALTER TABLE t ADD c TEXT")
+        db.cursor().executemany("INSERT INTO t VALUES (%s, %s)", [("a", "b")] * 3)
+    assert psql(url, "FROM t") == ["a|b|"] * 3
+    assert snapshots(tenant, "t") == 1
+
+
+def test_to_sql_takes_columns_whose_names_only_duckdb_reserves(url: str) -> None:
+    engine = sa.create_engine(url.replace("postgresql:", "postgresql+psycopg:"), poolclass=sa.NullPool)
+    pd.DataFrame({"at": [1], "by": [2]}).to_sql("t", engine, index=False)
+    with psycopg.connect(url, autocommit=True) as db:
+        with db.cursor().copy("COPY t (at, by) FROM STDIN") as copy:
+            copy.write_row((3, 4))
+        assert db.execute("FROM t ORDER BY 1").fetchall() == [(1, 2), (3, 4)]
+
+
+def test_a_table_gets_its_rows_back_if_its_replacement_fails(url: str) -> None:
+    engine = sa.create_engine(url.replace("postgresql:", "postgresql+psycopg:"), poolclass=sa.NullPool)
+    psql(url, "CREATE TABLE t AS SELECT 7 AS former")
+    with pytest.raises(sa.exc.DBAPIError, match="put back the former rows"):
+        pd.DataFrame({"n": [1, 2**40]}).to_sql("t", engine, if_exists="replace", dtype={"n": sa.Integer})
+    assert psql(url, "SELECT former FROM t") == ["7"]
+
+    with closing(psycopg.connect(url)) as db:
+        db.execute("DROP TABLE t; CREATE TABLE t (n INT)")
+        psql(url, "INSERT INTO t VALUES (8)")
+        with pytest.raises(psycopg.errors.InvalidTransactionState, match="stay$"):
+            db.rollback()
+    assert psql(url, "SELECT n FROM t") == ["8"]

@@ -1,5 +1,7 @@
 package io.tallyhouse.postgres.copy;
 
+import io.tallyhouse.query.engine.statement.InsertTarget;
+import java.util.Optional;
 import com.google.common.base.Ascii;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
@@ -9,18 +11,17 @@ import java.util.Map;
 /**
  * A COPY between a table or query and the client.
  *
- * @param target for a load, the table and any list of columns, as an INSERT names them; otherwise empty
+ * @param table empty for a query
  * @param query gives the rows to send, or the columns to load
  */
-public record CopyCommand(String target, String query, CopyFormat format) {
+public record CopyCommand(Optional<InsertTarget> table, boolean loads, String query, CopyFormat format) {
     public static CopyCommand read(SqlTokens tokens) {
         tokens.expect("COPY");
         SqlTokens subject = tokens.until("FROM", "TO");
-        String target = subject.text();
-        boolean isQuery = subject.peek("(");
-        String query = isQuery ? subject.parenthesized().text() : columnsOf(subject);
+        Optional<InsertTarget> table = subject.peek("(") ? Optional.empty() : Optional.of(InsertTarget.read(subject));
+        String query = table.map(InsertTarget::shape).orElseGet(() -> subject.parenthesized().text());
         subject.expectEnd();
-        boolean loads = !isQuery && tokens.accept("FROM STDIN");
+        boolean loads = table.isPresent() && tokens.accept("FROM STDIN");
         if (!loads && !tokens.accept("TO STDOUT")) {
             throw SqlState.FEATURE_NOT_SUPPORTED.because(
                     "COPY loads a table FROM STDIN, or sends a table or query TO STDOUT; for a file, use psql's \\copy");
@@ -28,28 +29,7 @@ public record CopyCommand(String target, String query, CopyFormat format) {
         tokens.accept("WITH");
         Map<String, String> options = tokens.peek("(") ? listedOptions(tokens.parenthesized()) : olderOptions(tokens);
         tokens.expectEnd();
-        return new CopyCommand(loads ? target : "", query, CopyFormat.of(options));
-    }
-
-    public boolean loads() {
-        return !target.isEmpty();
-    }
-
-    private static String columnsOf(SqlTokens table) {
-        SqlTokens name = table.until("(");
-        String written = name.text();
-        name.name();
-        name.expectEnd();
-        if (table.isEmpty()) {
-            return "SELECT * FROM " + written;
-        }
-        SqlTokens columns = table.parenthesized();
-        String names = columns.text();
-        for (SqlTokens column : columns.list()) {
-            column.identifier();
-            column.expectEnd();
-        }
-        return "SELECT %s FROM %s".formatted(names, written);
+        return new CopyCommand(table, loads, query, CopyFormat.of(options));
     }
 
     private static Map<String, String> listedOptions(SqlTokens list) {

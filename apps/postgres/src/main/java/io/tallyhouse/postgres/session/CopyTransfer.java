@@ -73,7 +73,7 @@ record CopyTransfer(PgSession session, PgSocket socket, BackendWriter out) {
                 .apply(StagedRows.memoryBytes(columns.size(), Long.MAX_VALUE) + CopyFormat.MAX_ROW_BYTES)) {
             StagedRows rows = session.workers()
                     .stage(
-                            command.target(),
+                            command.table().orElseThrow().with(Lists.transform(columns, PgColumn::name)),
                             Lists.transform(columns, column -> List.of(LoadedValues.form(column.type()))));
             out.copyResponse(true, command.format().isBinary(), columns.size());
             out.flush();

@@ -27,6 +27,9 @@ final class InsertBatch implements AutoCloseable {
     /** One statement with fewer values runs sooner as it is written. */
     private static final int FEW_VALUES = 100;
 
+    /** One that takes more memory may be too long for a worker. */
+    private static final int SHORT_BYTES = 256 << 10;
+
     private static final int MAX_FORMS_OF_A_COLUMN = 32;
 
     /** The failures that change nothing, and that a statement by itself may avoid or explain better. */
@@ -135,7 +138,7 @@ final class InsertBatch implements AutoCloseable {
     private void land(List<Held> some) {
         Held first = some.getFirst();
         try {
-            if ((some.size() > 1 || first.insert().cells().size() >= FEW_VALUES) && tryTogether(some)) {
+            if ((some.size() > 1 || isLarge(first.insert())) && tryTogether(some)) {
                 return;
             }
             if (some.size() == 1) {
@@ -150,6 +153,10 @@ final class InsertBatch implements AutoCloseable {
         }
         land(some.subList(0, some.size() / 2));
         land(some.subList(some.size() / 2, some.size()));
+    }
+
+    private static boolean isLarge(PlainInsert insert) {
+        return insert.cells().size() >= FEW_VALUES || insert.sizeBytes() > SHORT_BYTES;
     }
 
     /** False if nothing has changed, and fewer statements may fare better. */

@@ -1,75 +1,110 @@
 package io.tallyhouse.postgres.session;
 
-import com.google.common.base.Suppliers;
-import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
-import io.tallyhouse.postgres.types.PgColumn;
-import io.tallyhouse.postgres.types.PgScalar;
-import io.tallyhouse.postgres.types.PgType;
-import io.tallyhouse.query.engine.syntax.ParameterColumns;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Supplier;
-
+import io.tallyhouse.postgres.types.PgType;
+import io.tallyhouse.postgres.types.PgColumn;
+import java.util.function.IntPredicate;
+import java.util.List;
+import io.tallyhouse.query.engine.syntax.ParameterMarks;
+import io.tallyhouse.query.engine.statement.DescribeParameters;
+import io.tallyhouse.model.RequestException;
+import java.util.TreeMap;
+import io.tallyhouse.postgres.types.ParameterValues;
+import java.util.ArrayList;
+import java.util.Set;
+import com.google.common.base.Splitter;
+import io.tallyhouse.query.engine.syntax.Placeholders;
+import com.google.common.collect.Maps;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.postgres.types.PgScalar;
+import com.google.common.collect.Iterables;
+import java.util.HashMap;
 /**
- * Gives a parameter that has no type that of the column beside it. Drivers such as pgx and asyncpg ask for the types first, and will not
- * send a number for a parameter of text.
+ * Finds the types of parameters that have none, from the bound statement. Drivers such as pgx and asyncpg ask for the types first, and
+ * cut each value to its type, so a parameter whose type is not certain stays text. See journal/design/types-of-parameters.md.
  */
 final class ParameterTypes {
-    private static final int MOST_TABLES = 8;
+    /** The statement's own run reports these. */
+    private static final Set<Failure> OF_THE_STATEMENT = Set.of(
+            Failure.INVALID,
+            Failure.UNSUPPORTED,
+            Failure.TOO_LARGE,
+            Failure.FORBIDDEN,
+            Failure.NO_SUCH_TABLE,
+            Failure.NO_SUCH_NAMESPACE);
 
-    private final Supplier<Map<Integer, ParameterColumns.Partner>> partners;
-    private final Supplier<List<List<PgColumn>>> tables;
+    private final WorkerStatements workers;
+    private final Placeholders places;
+    private final Map<Integer, PgType> byPlace = new HashMap<>();
 
-    ParameterTypes(String sql, WorkerStatements workers) {
-        Supplier<ParameterColumns> statement = Suppliers.memoize(() -> new ParameterColumns(sql));
-        this.partners = Suppliers.memoize(() -> statement.get().partners());
-        this.tables = Suppliers.memoize(() -> {
-            List<String> names = statement.get().tables();
-            return names.size() > MOST_TABLES
-                    ? List.of()
-                    : names.stream().map(name -> columns(name, workers)).toList();
+    private ParameterTypes(String sql, WorkerStatements workers) {
+        this.workers = workers;
+        this.places = Placeholders.in(sql);
+    }
+
+    /**
+     * A parameter has the type of its first place, unless another place has another.
+     *
+     * @param stated for each parameter
+     * @param isOpen whether the parameter with this index needs a type
+     */
+    static Map<Integer, PgScalar> of(String sql, List<PgType> stated, IntPredicate isOpen, WorkerStatements workers) {
+        ParameterTypes types = new ParameterTypes(sql, workers);
+        List<Integer> indexes = types.places.indexes();
+        List<Object> marks = new ArrayList<>();
+        for (int index : indexes) {
+            marks.add(isOpen.test(index) || ParameterValues.isUntyped(stated.get(index))
+                    ? ParameterMarks.of(marks.size())
+                    : ParameterValues.nullOf(stated.get(index)));
+        }
+        unlessRefused(() -> types.describe(marks));
+        Map<Integer, PgType> first = new HashMap<>();
+        for (int place = 0; place < indexes.size(); place++) {
+            PgType found = types.byPlace.get(place);
+            first.merge(
+                    indexes.get(place),
+                    found == null ? PgType.TEXT : found,
+                    (before, _) -> found == null || found.equals(before) ? before : PgType.TEXT);
+        }
+        first.entrySet().removeIf(each -> !isOpen.test(each.getKey()) || !isScalar(each.getValue()));
+        return Maps.transformValues(first, PgType::scalar);
+    }
+
+    private static boolean isScalar(PgType type) {
+        return !type.isArray() && type.scalar() != PgScalar.JSON && type.scalar() != PgScalar.TEXT;
+    }
+
+    private void describe(List<Object> marks) {
+        ParameterUses uses = new ParameterUses(places.numberedByPlace());
+        if (!uses.stored().isEmpty()) {
+            List<PgColumn> columns = workers.describe("SELECT * FROM " + uses.table(), List.of());
+            Map<String, PgColumn> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            columns.forEach(column -> byName.put(column.name(), column));
+            for (ParameterUses.Stored value : uses.stored()) {
+                PgColumn column = value.column().isPresent()
+                        ? byName.get(value.column().get())
+                        : Iterables.get(columns, value.position(), null);
+                byPlace.put(value.place(), column == null ? PgType.TEXT : column.type());
+            }
+        }
+        uses.query().ifPresent(query -> {
+            List<Object> used = marks.subList(0, Placeholders.in(query).count());
+            for (PgColumn column : workers.describe(DescribeParameters.VERB + " " + query, List.of(), used)) {
+                Splitter.on(' ')
+                        .omitEmptyStrings()
+                        .split(column.name())
+                        .forEach(place -> byPlace.put(Integer.valueOf(place), column.type()));
+            }
         });
     }
 
-    /** Empty if it is not certain. */
-    Optional<PgScalar> of(int index) {
-        List<PgType> types = switch (partners.get().get(index)) {
-            case null -> List.of();
-            case ParameterColumns.RowCount _ -> List.of(new PgType(PgScalar.INT8, false));
-            case ParameterColumns.Positioned place ->
-                tables.get().stream()
-                        .limit(1)
-                        .flatMap(List::stream)
-                        .skip(place.index())
-                        .limit(1)
-                        .map(PgColumn::type)
-                        .toList();
-            case ParameterColumns.Named named ->
-                tables.get().stream()
-                        .flatMap(List::stream)
-                        .filter(column -> column.name().equalsIgnoreCase(named.column()))
-                        .map(PgColumn::type)
-                        .distinct()
-                        .toList();
-        };
-        return types.size() == 1 && !types.getFirst().isArray()
-                ? Optional.of(types.getFirst().scalar()).filter(type -> type != PgScalar.JSON)
-                : Optional.empty();
-    }
-
-    /** The statement's own run reports a name that means nothing. Describing a table of the system's catalog would list the tenant. */
-    private static List<PgColumn> columns(String table, WorkerStatements workers) {
+    private static void unlessRefused(Runnable step) {
         try {
-            return table.matches("(?i)pg_.*|information_schema.*")
-                    ? List.of()
-                    : workers.describe("SELECT * FROM " + table, List.of());
+            step.run();
         } catch (RequestException refused) {
-            if (refused.failure() == Failure.UNAVAILABLE || refused.failure() == Failure.UNKNOWN) {
+            if (!OF_THE_STATEMENT.contains(refused.failure())) {
                 throw refused;
             }
-            return List.of();
         }
     }
 }

@@ -18,10 +18,14 @@ import java.util.concurrent.TimeUnit;
 public final class PgConversation implements Runnable {
     private static final int SIGN_IN_SECONDS = 60;
     private static final int MAX_MESSAGE_BYTES = 2 << 20;
+    private static final int MAX_BIND_BYTES = 16 << 20;
     /** A shorter message is read even with no memory to spare, so that a client can close what it holds. */
     private static final int UNCOUNTED_BYTES = 1 << 10;
     /** What a message can take on the heap once it is parsed, for each of its bytes. */
     private static final int GROWTH = 16;
+
+    /** The same for the rest of a long Bind, whose values are few and are no arrays. */
+    private static final int PLAIN_GROWTH = 3;
 
     private final PgSocket socket;
     private final PortContext port;
@@ -146,7 +150,7 @@ public final class PgConversation implements Runnable {
     private boolean tryToAnswer(QueryProtocol protocol, Tenant tenant, char type, int length)
             throws IOException, InterruptedException {
         int unread = length;
-        try (var _ = reserve(tenant, length)) {
+        try (var _ = reserve(tenant, type, length)) {
             unread = 0;
             protocol.answer(FrontendParser.message(type, socket.read(length)));
             return true;
@@ -163,10 +167,11 @@ public final class PgConversation implements Runnable {
         }
     }
 
-    private PortMemory.Reservation reserve(Tenant tenant, int length) {
-        if (length > MAX_MESSAGE_BYTES) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a message has at most 2 MiB of SQL, or of parameters");
+    private PortMemory.Reservation reserve(Tenant tenant, char type, int length) {
+        if (length > (type == 'B' ? MAX_BIND_BYTES : MAX_MESSAGE_BYTES)) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a message has at most 2 MiB of SQL, or 16 MiB of parameters");
         }
-        return port.memory().reserve(tenant, length <= UNCOUNTED_BYTES ? 0 : (long) GROWTH * length);
+        long first = Math.min(length, MAX_MESSAGE_BYTES);
+        return port.memory().reserve(tenant, length <= UNCOUNTED_BYTES ? 0 : GROWTH * first + PLAIN_GROWTH * (length - first));
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.postgres.session;
 
+import io.tallyhouse.query.engine.statement.InsertTarget;
 import com.fasterxml.jackson.databind.node.NullNode;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.syntax.OffsetDays;
@@ -16,10 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An INSERT whose values are all constants or parameters, so that they are data and need no parser of SQL.
  *
- * @param target what stands between INTO and VALUES
  * @param cells row after row
  */
-record PlainInsert(String target, int width, List<Cell> cells) {
+record PlainInsert(InsertTarget target, int width, List<Cell> cells) {
     /** @param form the expression that gives the value its own type, with {@code %s} for its text */
     record Cell(String form, @Nullable String text) {
         static final String BARE = "%s";
@@ -66,17 +66,8 @@ record PlainInsert(String target, int width, List<Cell> cells) {
 
     private static Optional<PlainInsert> read(SqlTokens tokens, List<?> parameters) {
         tokens.expect("INSERT INTO");
-        SqlTokens target = tokens.until("VALUES");
-        String written = target.text();
-        target.name();
-        if (!target.isEmpty()) {
-            for (SqlTokens column : target.parenthesized().list()) {
-                column.identifier();
-                column.expectEnd();
-            }
-        }
-        target.expectEnd();
-        tokens.expect("VALUES");
+        InsertTarget target = InsertTarget.read(tokens);
+tokens.expect("VALUES");
         List<Cell> cells = new ArrayList<>();
         int width = 0;
         do {
@@ -91,7 +82,7 @@ record PlainInsert(String target, int width, List<Cell> cells) {
             }
         } while (tokens.accept(","));
         tokens.expectEnd();
-        return Optional.of(new PlainInsert(written, width, cells));
+        return Optional.of(new PlainInsert(target, width, cells));
     }
 
     private static Optional<Cell> cell(SqlTokens tokens, List<?> parameters) {

@@ -1,12 +1,14 @@
 package io.tallyhouse.postgres.session;
 
+import io.tallyhouse.query.engine.syntax.PostgresConstants;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.postgres.types.ParameterValues;
 import io.tallyhouse.postgres.types.PgColumn;
-import io.tallyhouse.postgres.types.PgScalar;
 import io.tallyhouse.postgres.types.PgType;
 import io.tallyhouse.postgres.wire.BackendWriter;
 import io.tallyhouse.postgres.wire.FrontendMessage;
@@ -32,6 +34,9 @@ final class PreparedQuery {
 
     private static final Pattern PADDED_INTEGER = Pattern.compile("[+0]\\d+");
 
+    private static final Pattern SHORT_INTEGER = Pattern.compile("-?(0|[1-9]\\d{0,17})");
+    private static final int MAX_ARRAY_BYTES = 2 << 20;
+
     /** What a parameter in ANY or ALL is taken for. */
     private static final PgType LIST_OF_ANY_TYPE = PgType.named("VARCHAR[]");
 
@@ -49,7 +54,11 @@ final class PreparedQuery {
     /** The parameters with no type at all, until the client is told that they are text. */
     private final BitSet untyped = new BitSet();
 
-    private final Map<Integer, PgType> guessed = new HashMap<>();
+    /** Those that have several places. */
+    private final BitSet repeated = new BitSet();
+
+    /** The types that the client was told for parameters that had none. */
+    private final Map<Integer, PgType> found = new HashMap<>();
 
     /** Digests, since the columns can take far more memory than the statement is charged for. */
     private record Told(HashCode whole, HashCode butForExpressions) {}
@@ -89,6 +98,11 @@ final class PreparedQuery {
         prepared.untyped.or(untyped);
         prepared.untyped.and(places.bareAtFirst());
         prepared.operands.or(places.bareOperands());
+        BitSet seen = new BitSet();
+        for (int index : places.indexes()) {
+            prepared.repeated.set(index, seen.get(index));
+            seen.set(index);
+        }
         return prepared;
     }
 
@@ -100,21 +114,18 @@ final class PreparedQuery {
         return types;
     }
 
-    /** The client may then send binary values of these types. One that it sends as text still stands for any type. */
-    List<PgType> tellTypes(ParameterTypes guesses) {
-        List<PgType> told = new ArrayList<>(types);
-        for (int index = 0; index < types.size(); index++) {
-            boolean isList = open.get(index) && types.get(index).equals(LIST_OF_ANY_TYPE);
-            Optional<PgScalar> guess = !guessed.containsKey(index) && (untyped.get(index) || isList)
-                    ? guesses.of(index)
-                    : Optional.empty();
-            if (guess.isPresent()) {
-                guessed.put(index, new PgType(guess.get(), isList));
-            }
-            told.set(index, guessed.getOrDefault(index, types.get(index)));
+    /** The client may then send binary values of these types. */
+    List<PgType> tellTypes(WorkerStatements workers) {
+        IntPredicate isList = index -> open.get(index) && types.get(index).equals(LIST_OF_ANY_TYPE);
+        IntPredicate isOpen = index -> !found.containsKey(index) && (untyped.get(index) || isList.test(index));
+        if (IntStream.range(0, types.size()).anyMatch(isOpen)) {
+            ParameterTypes.of(statement.sql(), types, isOpen, workers)
+                    .forEach((index, scalar) -> found.put(index, new PgType(scalar, isList.test(index))));
         }
         untyped.clear();
-        return told;
+        return IntStream.range(0, types.size())
+                .mapToObj(index -> found.getOrDefault(index, types.get(index)))
+                .toList();
     }
 
     List<Object> values(FrontendMessage.Bind bind) {
@@ -123,6 +134,7 @@ final class PreparedQuery {
                     .formatted(types.size(), bind.values().size()));
         }
         bind.formats().requireFit(types.size());
+        requireShortArrays(bind);
         List<Object> values = new ArrayList<>();
         for (PgType type : types) {
             boolean isBinary = bind.formats().isBinary(values.size());
@@ -130,13 +142,40 @@ final class PreparedQuery {
             boolean isText = !isBinary && sent.isPresent() && keepsItsSpelling(values.size(), sent.get());
             boolean mayBeBytes = isBinary && sent.isPresent() && untyped.get(values.size());
             PgType sentAs = isText ? PgType.TEXT : mayBeBytes ? ParameterValues.typeOfBinary(sent.get()) : type;
-            if (isBinary && sent.isPresent()) {
-                sentAs = guessed.getOrDefault(values.size(), sentAs);
+            PgType told = found.get(values.size());
+            if (told != null && (sent.isEmpty() || isBinary || takesToldType(values.size(), told, sent.get()))) {
+                sentAs = told;
             }
             Object value = ParameterValues.of(sentAs, isBinary, sent);
             values.add(open.get(values.size()) ? ParameterValues.fittingAnyList(sentAs, value) : value);
         }
         return values;
+    }
+
+    /** Each element becomes an object, and no statement has room for so many anyway. */
+    private void requireShortArrays(FrontendMessage.Bind bind) {
+        long bytes = IntStream.range(0, types.size())
+                .filter(index -> types.get(index).isArray())
+                .mapToLong(index -> bind.values().get(index).map(ByteString::size).orElse(0))
+                .sum();
+        if (bytes > MAX_ARRAY_BYTES) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a statement's arrays have at most 2 MiB");
+        }
+    }
+
+    /**
+     * Text stands for the type of each place. That serves in the place which gave the type, but others may need the type itself, as
+     * {@code $1 + INTERVAL '1 day'} does. Text that the type would cut stays text.
+     */
+    private boolean takesToldType(int index, PgType told, ByteString sent) {
+        String text = sent.toStringUtf8();
+        return !told.isArray()
+                && switch (told.scalar()) {
+                    case BYTEA -> text.startsWith("\\x");
+                    case INT2, INT4, INT8 -> repeated.get(index) && SHORT_INTEGER.matcher(text).matches();
+                    case NUMERIC -> repeated.get(index) && PostgresConstants.NUMBER.matcher(text).matches();
+                    default -> repeated.get(index);
+                };
     }
 
     /** As a number, {@code 007} would lose its zeros. As text, a fraction would be rounded to the type of a column that it meets. */

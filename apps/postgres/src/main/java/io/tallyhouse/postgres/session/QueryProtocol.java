@@ -97,11 +97,11 @@ record QueryProtocol(PgSession session, PgSocket socket, BackendWriter out, Inse
 
     private void describeStatement(PreparedQuery prepared) {
         landBefore(prepared.statement());
-        ParameterTypes guesses = new ParameterTypes(prepared.statement().sql(), session.workers());
-        out.parameterDescription(Lists.transform(prepared.tellTypes(guesses), PgType::oid));
+        List<PgType> told = prepared.tellTypes(session.workers());
+        out.parameterDescription(Lists.transform(told, PgType::oid));
         if (prepared.statement().kind() == PgStatement.Kind.QUERY) {
             Supplier<List<PgColumn>> columns =
-                    () -> session.workers().describe(prepared.statement().sql(), prepared.types());
+                    () -> session.workers().describe(prepared.statement().sql(), told);
             describe(prepared, columns.get(), FormatCodes.TEXT, columns, 0);
         } else {
             describePortal(new Portal(prepared, List.of(), FormatCodes.TEXT));

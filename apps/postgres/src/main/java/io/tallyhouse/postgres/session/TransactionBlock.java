@@ -1,5 +1,7 @@
 package io.tallyhouse.postgres.session;
 
+import org.apache.iceberg.catalog.TableIdentifier;
+import com.google.common.base.Joiner;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.tallyhouse.client.Query;
@@ -34,7 +36,8 @@ final class TransactionBlock {
     private static final int MAX_FAILURE_CHARS = 500;
 
     private final TransactionHandle handle;
-    private final SessionSettings settings;
+    private final ReplacedTables replaced;
+ private final SessionSettings settings;
     private final BackendWriter out;
     private final LongFunction<PortMemory.Reservation> memory;
     /** It is told whether the block committed. */
@@ -49,11 +52,13 @@ final class TransactionBlock {
 
     TransactionBlock(
             TransactionHandle handle,
-            SessionSettings settings,
+ ReplacedTables replaced,
+ SessionSettings settings,
             BackendWriter out,
             LongFunction<PortMemory.Reservation> memory,
             Consumer<Boolean> onEnd) {
         this.handle = handle;
+ this.replaced = replaced;
         this.settings = settings;
         this.out = out;
         this.memory = memory;
@@ -125,7 +130,9 @@ final class TransactionBlock {
     /** The block ends even if this fails. */
     void rollBack() {
         try {
-            requireNoneToUndo(committedWrites);
+            List<TableIdentifier> restored = replaced.end(false);
+            requireNoneToUndo(
+                    committedWrites, restored.isEmpty() ? "" : ", but UNDROP has put back the former rows of " + Joiner.on(", ").join(restored));
         } finally {
             abandon();
         }
@@ -150,15 +157,15 @@ final class TransactionBlock {
 
     void rollBackTo(String savepoint) {
         forgetMarksFrom(indexOf(savepoint) + 1);
-        requireNoneToUndo(committedWrites - marks.getLast().committedWrites());
+        requireNoneToUndo(committedWrites - marks.getLast().committedWrites(), "");
         handle.rollBackTo(marks.getLast().heldWrites());
         settings.restore(marks.getLast().settings());
         failure = Optional.empty();
     }
 
-    /** @param submit takes the token to send with a write that commits by itself */
-    QueryStatus.Result runAlone(Function<String, Query> submit, Function<Query, QueryStatus.Result> await) {
-        return isOpen() ? handle.runAlone(submit, await) : await.apply(submit.apply(""));
+    /** @param submit takes the token to send with this write, which commits by itself */
+    QueryStatus.Result runAlone(String sql, Function<String, Query> submit, Function<Query, QueryStatus.Result> await) {
+        return isOpen() ? replaced.watch(sql, () -> handle.runAlone(submit, await)) : await.apply(submit.apply(""));
     }
 
     /** Outside a block, these writes get one of their own, and then count as one write of their script. */
@@ -210,6 +217,7 @@ final class TransactionBlock {
     }
 
     private void end(boolean hasCommitted) {
+ var _ = replaced.end(hasCommitted);
         forgetMarksFrom(0);
         handle.reset();
         committedWrites = 0;
@@ -232,10 +240,10 @@ final class TransactionBlock {
         return index;
     }
 
-    private void requireNoneToUndo(int writes) {
+    private void requireNoneToUndo(int writes, String remark) {
         if (writes > 0) {
             throw SqlState.INVALID_TRANSACTION_STATE.because(
-                    "only changes of rows after BEGIN can be rolled back, so %d write(s) stay".formatted(writes)
+                    "only changes of rows after BEGIN can be rolled back, so %d write(s) stay".formatted(writes) + remark
                             + failure.map(first -> "; the transaction had failed with: " + first)
                                     .orElse(""));
         }

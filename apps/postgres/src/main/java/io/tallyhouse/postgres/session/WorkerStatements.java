@@ -1,5 +1,6 @@
 package io.tallyhouse.postgres.session;
 
+import io.tallyhouse.query.engine.statement.InsertTarget;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import io.tallyhouse.client.Queries;
@@ -109,15 +110,19 @@ record WorkerStatements(
         return gate.has(Change.STAGED_ROWS);
     }
 
-    StagedRows stage(String target, List<List<String>> forms) {
+    StagedRows stage(InsertTarget target, List<List<String>> forms) {
         gate.require(Change.STAGED_ROWS);
         requireWritable("INSERT");
-        return new StagedRows(tenant, settings.get(SettingChange.NAMESPACE), target, forms);
+        // A transaction knows the columns of its own snapshot.
+        InsertTarget named = target.columns().isEmpty() && transaction.isOpen()
+                ? target.with(Lists.transform(describe(target.shape(), List.of()), PgColumn::name))
+                : target;
+        return new StagedRows(tenant, settings.get(SettingChange.NAMESPACE), named, forms);
     }
 
     /** @param statements how many of the client's it stands for */
     long insert(StagedRows rows, int statements) {
-        long added = writeWhole(PgStatement.of(rows.finish()), List.of());
+        long added = writeWhole(PgStatement.of(rows.finish(gate.has(Change.STAGED_COLUMN_IDS))), List.of());
         for (int more = 1; more < statements && !transaction.isOpen(); more++) {
             transaction.wrote();
         }
@@ -141,7 +146,7 @@ record WorkerStatements(
                             .formatted(statement.verb()));
         }
         try {
-            long rows = rowsIn(transaction.runAlone(token -> submit(token, statement.sql(), parameters), this::await));
+            long rows = rowsIn(transaction.runAlone(statement.sql(), token -> submit(token, statement.sql(), parameters), this::await));
             if (rows > 0 || !statement.changesRows()) {
                 transaction.wrote();
             }

@@ -71,6 +71,7 @@ public enum Change {
     DOUBTED_GRANTS(Level.SEVEN, "noting a granted name that a kept drop had as the other kind"),
     WHOLE_CASCADES(Level.SEVEN, "dropping a namespace with all that is in it, or else nothing"),
     MENDED_STATISTICS(Level.SEVEN, "rewriting the files whose statistics their footers do not bear out"),
+    STAGED_COLUMN_IDS(Level.SEVEN, "naming the columns of a COPY by their ids"),
     ;
 
     private final Level level;

@@ -323,4 +323,40 @@ class SqlGuardsIT extends SqlTest {
         assertRefused(INVALID, "Referenced column \"nope\" not found", "SELECT nope FROM range(1)");
         assertRows("SELECT $x$;'$x$, E'\\';', 1 AS \"a;\" /* /* ; */ ; */;;", ";'|';|1");
     }
+
+    @Test
+    void eachOfThousandsOfColumnsKeepsItsValue() {
+        // DuckDB describes 2,048 columns to a chunk, and its threads take the chunks in any order.
+        run("CREATE TABLE t AS SELECT " + joined(6200, "%1$d AS c%1$d"));
+
+        assertThat(rows("SELECT c0, c2048, c4096, c6199 FROM t")).containsExactly("0|2048|4096|6199");
+    }
+
+    @Test
+    void guardsHoldBesideAWideStruct() {
+        run("CREATE TABLE t (id INT, p JSON, wide STRUCT(%s))".formatted(joined(600, "\"a]\\\"\"%d\" TEXT")));
+        run("INSERT INTO t (id, p) VALUES (1, '{\"revenue\": 0.4}'), (2, '{\"revenue\": 0}')");
+        run("CREATE VIEW flat AS SELECT id, p, wide.* FROM t");
+
+        run("DELETE FROM t WHERE id IN (SELECT id FROM flat WHERE p.revenue = 0)");
+
+        assertThat(rows("SELECT id FROM t")).containsExactly("1");
+    }
+
+    @Test
+    void aStatementIsRefusedIfItsGuardsCannotReadItsPlan() {
+        run("CREATE TABLE t AS SELECT 4 AS id, '{\"revenue\": 0.4}'::JSON AS p, now() AS seen");
+        String huge = "1" + "0".repeat(42);
+
+        assertCases("""
+                !cannot be checked @ SELECT id FROM t WHERE p.revenue > 0 AND id < %1$s
+                !cannot be checked @ SELECT id * '0.25', %1$s FROM t
+                !cannot be checked @ SELECT seen + INTERVAL 1 DAY, 7::BIGNUM FROM t
+                4                  @ SELECT id FROM t WHERE p.revenue > 0 AND id < '%1$s'::BIGNUM
+                """.formatted(huge));
+    }
+
+    private static String joined(int count, String item) {
+        return IntStream.range(0, count).mapToObj(item::formatted).collect(Collectors.joining(", "));
+    }
 }

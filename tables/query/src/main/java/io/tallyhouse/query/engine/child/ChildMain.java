@@ -1,5 +1,7 @@
 package io.tallyhouse.query.engine.child;
 
+import io.tallyhouse.query.engine.child.Reply;
+import io.tallyhouse.query.engine.child.Order;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 
 import com.google.protobuf.ByteString;
@@ -106,6 +108,11 @@ public final class ChildMain {
                 try (DuckConnection own = new DuckConnection(database)) {
                     reply.setValue(
                             ByteString.copyFromUtf8(own.run(order.getRunAside().getSqlList())));
+                }
+            }
+            case PLAN -> {
+                try (Result plan = connection.whole(order.getPlan())) {
+                    reply.setValue(plan.firstValue(PlanText::shortened));
                 }
             }
             case DECLARE -> scans.declare(order.getDeclare(), connection);

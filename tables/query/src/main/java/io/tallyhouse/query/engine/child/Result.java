@@ -1,5 +1,7 @@
 package io.tallyhouse.query.engine.child;
 
+import java.util.function.Function;
+import com.google.protobuf.ByteString;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -37,9 +39,23 @@ final class Result implements AutoCloseable {
 
     /** Empty for NULL or no rows. */
     String firstValue() {
-        MemorySegment value = CApi.VALUE_VARCHAR.pointer(struct, 0L, 0L);
+        return value(0, value -> CApi.isNull(value) ? "" : CApi.text(value));
+    }
+
+    /** Lends a text that may not fit the heap. The second column has its length in bytes. */
+    @SuppressWarnings("restricted")
+    ByteString firstValue(Function<MemorySegment, ByteString> reader) {
+        return value(
+                0,
+                text -> CApi.isNull(text)
+                        ? ByteString.EMPTY
+                        : reader.apply(text.reinterpret(Long.parseLong(value(1, CApi::text)))));
+    }
+
+    private <T> T value(long column, Function<MemorySegment, T> reader) {
+        MemorySegment value = CApi.VALUE_VARCHAR.pointer(struct, column, 0L);
         try {
-            return CApi.isNull(value) ? "" : CApi.text(value);
+            return reader.apply(value);
         } finally {
             CApi.FREE.call(value);
         }

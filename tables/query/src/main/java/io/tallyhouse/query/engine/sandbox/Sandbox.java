@@ -1,5 +1,9 @@
 package io.tallyhouse.query.engine.sandbox;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
+import io.tallyhouse.query.engine.child.PlanText;
+import io.tallyhouse.query.engine.syntax.Sql;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -205,11 +209,22 @@ public final class Sandbox {
         refusalsByPass.forEach((pass, refusal) -> RefusedForms.refuseIf(leavesOut(pass), refusal));
     }
 
-    /** As {@link #run}, with these passes of the optimizer left out meanwhile. */
-    public String runWithout(String sql, String... passes) {
-        String value = run(optimizersWithout(passes), sql);
-        postUnnoted(List.of(optimizersWithout()));
-        return value;
+    /**
+     * What DuckDB says of a query's plan, which may be that the query has a mistake. Empty if it has no form that can be read.
+     *
+     * @param passes of the optimizer, which are left out meanwhile
+     */
+    public Optional<JsonNode> plan(String query, boolean isOptimized, String... passes) {
+        if (passes.length > 0) {
+            postUnnoted(List.of(optimizersWithout(passes)));
+        }
+        Reply plan = call(Order.newBuilder().setPlan("""
+                SELECT plan, strlen(plan)
+                FROM (SELECT json_serialize_plan(%s, optimize := %b, skip_null := true, skip_empty := true) AS plan)""".formatted(Sql.string(query), isOptimized)));
+        if (passes.length > 0) {
+            postUnnoted(List.of(optimizersWithout()));
+        }
+        return PlanText.read(plan.getValue().toStringUtf8());
     }
 
     /** The setting that leaves out these passes, and those that this statement does without. */

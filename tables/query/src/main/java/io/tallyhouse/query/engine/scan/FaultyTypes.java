@@ -1,5 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
+import com.google.common.collect.Streams;
+import java.util.regex.Pattern;
 import static io.tallyhouse.query.engine.syntax.RefusedForms.refuseIf;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,10 +13,36 @@ import io.tallyhouse.query.engine.sandbox.Sandbox;
 final class FaultyTypes {
     private static final String INSTANT = "TIMESTAMP WITH TIME ZONE";
 
+    private static final Pattern TESTS = Pattern.compile("COMPARE_.*|JOIN|SET_OPERATION_NODE");
+    private static final Pattern ARITHMETIC = Pattern.compile("[-+*/^]+|pow|power|atan2");
+
     private final Sandbox sandbox;
+    private boolean needsPlan;
 
     FaultyTypes(Sandbox sandbox) {
         this.sandbox = sandbox;
+    }
+
+    void notice(JsonNode tree) {
+        needsPlan = needsPlan
+                || tree.findValue("subquery_type") != null
+                || tree.findValuesAsText("type").stream().anyMatch(TESTS.asMatchPredicate())
+                || tree.findValuesAsText("function_name").stream().anyMatch(ARITHMETIC.asMatchPredicate());
+    }
+
+    /** False if the statement can have none of these faults, whatever its types are. */
+    boolean needsPlan() {
+        return needsPlan;
+    }
+
+    /** Whether a plan shows these faults even before its constants are computed. */
+    static boolean needsNoFolding(JsonNode plan) {
+        return Streams.stream(Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(plan)).noneMatch(call -> {
+            String name = call.at("/qname/path/2").asText();
+            return name.matches("[-+]")
+                    ? typeOf(call).equals(INSTANT)
+                    : ARITHMETIC.matcher(name).matches() && typeOf(call).matches("FLOAT|DOUBLE");
+        });
     }
 
     void avoid(JsonNode plan) {

@@ -1,5 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.catalog.RowNumbers;
@@ -125,7 +127,8 @@ public final class Scans implements AutoCloseable {
     /** Takes the syntax tree of each query and view of the statement. */
     public void notice(JsonNode tree) {
         mayJoin |= tree.findValuesAsText("type").stream().anyMatch(JOINING::contains);
-        forms.notice(tree);
+        faults.notice(tree);
+ forms.notice(tree);
         constants.notice(tree);
         numerics.notice(tree);
         fractions.notice(tree);
@@ -159,9 +162,12 @@ public final class Scans implements AutoCloseable {
         return readsType(type -> type instanceof Types.DecimalType decimal && test.test(decimal));
     }
 
-    /** The plan before it is optimized. Empty if the query has a mistake, or its plan has no form in JSON. */
+    /** The plan before it is optimized, for a guard that needs it. Empty only if the query has a mistake. */
     public Optional<JsonNode> planAsBound(String query) {
-        return plan(query, false);
+        JsonNode reply = sandbox.plan(query, false)
+                .filter(found -> !found.path("error_type").asText().equals("serialization"))
+                .orElseThrow(Scans::uncheckable);
+        return Optional.of(reply).filter(found -> found.has("plans"));
     }
 
     /** The plan that {@link #load} will prune with, if it needs one. Nothing else may be done between the two. */
@@ -169,8 +175,8 @@ public final class Scans implements AutoCloseable {
         if (scans.isEmpty()) {
             return Optional.empty();
         }
-        planned = Optional.of(new Planned(query, plan(query, true)));
-        return planned.get().plan();
+        planned = Optional.of(new Planned(query, optimizedPlan(query)));
+ return planned.get().plan();
     }
 
     /** Readies the files that this query needs. Call it once, for the only query that reads the views so far. */
@@ -311,13 +317,12 @@ public final class Scans implements AutoCloseable {
     }
 
     private Map<Integer, Demands.Demand> demands(String query) {
-        Optional<JsonNode> asBound = forms.needsPlan() ? plan(query, false) : Optional.empty();
+        Optional<JsonNode> asBound = forms.needsPlan() ? planAsBound(query) : Optional.empty();
         Optional<JsonNode> tree = planned.filter(known -> known.query().equals(query))
                 .map(Planned::plan)
-                .orElseGet(() -> plan(query, true));
+                .orElseGet(() -> optimizedPlan(query));
         planned = Optional.empty();
-        asBound.ifPresentOrElse(
-                forms::avoid, () -> forms.avoidWithNoPlan(() -> readsType(Types.FloatType.get()::equals)));
+        asBound.ifPresent(forms::avoid);
         if (tree.isPresent()) {
             faults.avoid(tree.get());
             if (asBound.or(() -> tree.filter(EqualKeys::mayBeFiltered).flatMap(_ -> planAsBound(query)))
@@ -325,7 +330,7 @@ public final class Scans implements AutoCloseable {
                     .isPresent()) {
                 sandbox.leaveOut("filter_pushdown");
             }
-            constants.avoid(tree.get(), () -> plan(query, true));
+            constants.avoid(tree.get(), () -> optimizedPlan(query));
             if (UnfoldedConstants.mayArise(tree.get())) {
                 scans.forEach(Scan::hideConstants);
             }
@@ -335,8 +340,18 @@ public final class Scans implements AutoCloseable {
                     sandbox.isInUtc(),
                     id -> scans.get(id).withPlaces());
         }
-        // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
-        sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));
+        // A mistake in the query shows here, before any file is fetched. Otherwise the plan cannot be read.
+        sandbox.run("EXPLAIN " + query);
+        if (faults.needsPlan() || forms.needsPlan() || forms.mayFilterKeys()) {
+            // A constant of a few types has no form in JSON, and the optimizer makes such constants of casts.
+            JsonNode unfolded = asBound.or(() -> planAsBound(query))
+                    .filter(FaultyTypes::needsNoFolding)
+                    .orElseThrow(Scans::uncheckable);
+            faults.avoid(unfolded);
+            if (EqualKeys.areFiltered(unfolded)) {
+                sandbox.leaveOut("filter_pushdown");
+            }
+        }
         constants.avoidWithNoPlan();
         return scans.stream().collect(Collectors.toMap(Scan::id, _ -> Demands.Demand.EVERYTHING));
     }
@@ -362,20 +377,19 @@ public final class Scans implements AutoCloseable {
         return scans.stream().anyMatch(scan -> TypeUtil.find(scan.table().schema(), test) != null);
     }
 
-    private Optional<JsonNode> plan(String query, boolean isOptimized) {
-        String ask = "SELECT left(json_serialize_plan(%s, optimize := %b, skip_null := true, skip_empty := true), %d)"
-                .formatted(Sql.string(query), isOptimized, Sql.MAX_JSON_CHARS + 1);
-        if (!isOptimized || !mayJoin) {
-            Optional<JsonNode> plain = parsed(sandbox.run(ask));
-            if (!isOptimized || plain.filter(Scans::hasNoJoin).isPresent()) {
-                return plain;
-            }
-        }
-        return parsed(sandbox.runWithout(ask, NOT_FOR_PRUNING));
+    /** Empty if the query has a mistake, or its plan cannot be read. */
+    private Optional<JsonNode> optimizedPlan(String query) {
+        Predicate<JsonNode> isPlan = reply -> reply.has("plans");
+        return (mayJoin ? Optional.<JsonNode>empty() : sandbox.plan(query, true))
+                .filter(isPlan.and(Scans::hasNoJoin))
+                .or(() -> sandbox.plan(query, true, NOT_FOR_PRUNING).filter(isPlan));
     }
 
-    private static Optional<JsonNode> parsed(String plan) {
-        return Sql.tryJson(plan).filter(json -> json.has("plans"));
+    private static RequestException uncheckable() {
+        return Failure.TOO_LARGE.because(
+                "DuckDB can give wrong rows for a statement like this, and its plan cannot be checked: it takes over 16 MiB, is over"
+                        + " 1,000 levels deep, or has a constant of BIGNUM, BIT or GEOMETRY; split the statement, name fewer"
+                        + " columns, or write such a constant as (SELECT '123')::BIGNUM");
     }
 
     private static boolean hasNoJoin(JsonNode operator) {

@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,7 +40,7 @@ final class TypedForms {
     private final Set<String> cutParts = new HashSet<>();
     private boolean quantifiesAnOrder;
     private boolean hasBignums;
-    private boolean hasFloats;
+    
     private boolean unnestsAValue;
     private boolean isSuspect;
     private boolean cutsTexts;
@@ -87,7 +86,7 @@ final class TypedForms {
             // Even a statement with no table then needs a plan.
             isSuspect |= node.path("setop_type").asText().matches("EXCEPT|INTERSECT");
             hasBignums |= node.at("/type_expr/type_name").asText().matches("(?i)bignum|varint");
-            hasFloats |= node.at("/type_expr/type_name").asText().matches("(?i)float4?|real");
+            
             if (SyntaxTree.function(node).matches("least|greatest")) {
                 isSuspect = true;
                 // Intervals that are compared are folded before there is any plan.
@@ -111,13 +110,6 @@ final class TypedForms {
                 || unnestsAValue
                 || asofJoins > 0
                 || !wrongPaths.isEmpty();
-    }
-
-    /** A plan that has a BIGNUM constant has no form in JSON, so nothing shows which values meet. */
-    void avoidWithNoPlan(BooleanSupplier readsFloats) {
-        refuseIf(
-                hasBignums && (hasFloats || readsFloats.getAsBoolean()),
-                "a BIGNUM beside a FLOAT; cast the float to DOUBLE, and write a BIGNUM constant as (SELECT 1)::BIGNUM");
     }
 
     void avoid(JsonNode plan) {

@@ -44,6 +44,18 @@ final class Insert {
         return append(session, table, row, source);
     }
 
+    /** Any other statement stays as it is. DuckDB reserves words such as {@code at}, which PostgreSQL's clients do not quote. */
+    static String withQuotedNames(SqlTokens tokens) {
+        if (!tokens.accept("INSERT INTO")) {
+            return tokens.text();
+        }
+        String table = Sql.name(tokens.name().last());
+        String columns = NewRow.listedNames(tokens)
+                .map(names -> "(" + Sql.list(names, Sql::name) + ")")
+                .orElse("");
+        return String.join(" ", "INSERT INTO", table, columns, tokens.text());
+    }
+
     /** @param source a bound query, over which the row's expressions are */
     static StatementPlan append(StatementContext session, PinnedTable table, NewRow row, String source) {
         String query = "SELECT %s FROM (%s)".formatted(row.selectList(_ -> "NULL"), source);

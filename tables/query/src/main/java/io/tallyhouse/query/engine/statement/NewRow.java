@@ -1,5 +1,10 @@
 package io.tallyhouse.query.engine.statement;
 
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import com.google.common.collect.Lists;
+import java.util.Optional;
+import java.util.ArrayList;
 import com.google.common.base.Ascii;
 import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
@@ -35,12 +40,19 @@ final class NewRow {
 
     /** Takes a list of column names if one comes next, and otherwise gives all the table's. */
     static List<String> columnNames(PinnedTable table, SqlTokens tokens) {
+        return listedNames(tokens).orElseGet(() -> Lists.transform(table.schema().columns(), Types.NestedField::name));
+    }
+
+    static Optional<List<String>> listedNames(SqlTokens tokens) {
         if (!tokens.peek("(") || Statements.isQuery(tokens.copy().parenthesized())) {
-            return table.schema().columns().stream()
-                    .map(Types.NestedField::name)
-                    .toList();
+            return Optional.empty();
         }
-        return tokens.parenthesized().list().stream().map(SqlTokens::identifier).toList();
+        List<String> names = new ArrayList<>();
+        for (SqlTokens column : tokens.parenthesized().list()) {
+            names.add(column.identifier());
+            column.expectEnd();
+        }
+        return Optional.of(names);
     }
 
     /** Reads {@code a = 1, b = 2}. */
@@ -62,9 +74,13 @@ final class NewRow {
     }
 
     static Types.NestedField column(PinnedTable table, String name) {
-        Types.NestedField column = table.schema().asStruct().caseInsensitiveField(name);
+        return column(table.name(), table.schema(), name);
+    }
+
+    static Types.NestedField column(TableIdentifier table, Schema schema, String name) {
+        Types.NestedField column = schema.asStruct().caseInsensitiveField(name);
         if (column == null) {
-            throw Failure.INVALID.because("%s has no column %s".formatted(table.name(), name));
+            throw Failure.INVALID.because("%s has no column %s".formatted(table, name));
         }
         return column;
     }

@@ -37,7 +37,7 @@ final class StagedInsert {
     static StatementPlan plan(StatementContext session, SqlTokens tokens) {
         PinnedTable table = session.target(tokens.name(), false);
         session.statement().audience().requireWrite(table.name());
-        List<String> columns = NewRow.columnNames(table, tokens);
+        List<String> columns = tokens.accept("IDS") ? presentNames(table, tokens) : NewRow.columnNames(table, tokens);
         tokens.expect("FROM");
         List<FileEntry> files = files(id(tokens), tokens.parenthesized());
         tokens.expect("AS");
@@ -74,6 +74,22 @@ final class StagedInsert {
                                             choice -> NewRow.converted(choice, NewRow.column(table, column)))));
         }
         return Insert.append(session, table, NewRow.of(session, table, columns, values), source);
+    }
+
+    /** A name or a position may have passed to another column while the rows were coming. */
+    private static List<String> presentNames(PinnedTable table, SqlTokens tokens) {
+        boolean isSameTable = id(tokens).equals(table.uuid());
+        List<String> names = new ArrayList<>();
+        for (SqlTokens id : tokens.parenthesized().list()) {
+            Types.NestedField column = table.schema().asStruct().field(id.number());
+            if (!isSameTable || column == null) {
+                throw Failure.INVALID.because(
+                        "%s or one of its columns was dropped or replaced while the rows were loading, so none was added"
+                                .formatted(table.name()));
+            }
+            names.add(column.name());
+        }
+        return names;
     }
 
     private static UUID id(SqlTokens tokens) {

@@ -1,18 +1,15 @@
 package io.tallyhouse.query.engine.statement;
 
+import org.apache.iceberg.types.Types;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.access.Grants;
-import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.Sql;
-import io.tallyhouse.query.engine.syntax.SqlTokens;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Schema;
@@ -32,7 +29,8 @@ public final class StagedRows {
     private static final int BYTES_BETWEEN_CHECKS = 64 << 10;
     private static final int COLUMN_BUFFER_BYTES = 16 << 10;
 
-    private final String target;
+    private final String name;
+ private final List<Types.NestedField> columns;
     private final List<List<String>> forms;
     private final Table table;
     private final Schema schema;
@@ -46,14 +44,21 @@ public final class StagedRows {
 
     /**
      * @param namespace where a table that is named without one is looked for
-     * @param target as it follows INSERT INTO: a name, and perhaps a list of columns
+     * @param target with no list of columns, it means all that the table has now
      * @param forms for each of those columns, the expressions that may give its value, with {@code %s} for a text. A row has a text or a
      *     null for each form, and at most one text for each column.
      */
-    public StagedRows(Tenant tenant, String namespace, String target, List<List<String>> forms) {
-        this.target = target;
+    public StagedRows(Tenant tenant, String namespace, InsertTarget target, List<List<String>> forms) {
+        this.name = target.name();
         this.forms = forms;
-        this.table = find(tenant, namespace, SqlTokens.of(target).name());
+        this.table = target.find(tenant, namespace)
+                .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table " + target.name()));
+        Schema present = table.schema();
+        this.columns = target.columns().isEmpty()
+                ? present.columns()
+                : target.columns().stream()
+                        .map(column -> NewRow.column(table.name(), present, column))
+                        .toList();
         this.schema = StagedInsert.schema(forms.stream().mapToInt(List::size).sum());
         this.record = GenericRecord.create(schema);
         this.file = newFile();
@@ -81,8 +86,12 @@ public final class StagedRows {
         rowsInFile++;
     }
 
-    /** The statement that adds all the rows. */
-    public String finish() {
+    /**
+     * The statement that adds all the rows, to the columns that were meant at the start.
+     *
+     * @param withIds whether every worker takes their ids. Otherwise only their names tell them.
+     */
+    public String finish(boolean withIds) {
         upload();
         List<String> values = new ArrayList<>();
         int texts = 0;
@@ -93,10 +102,13 @@ public final class StagedRows {
             }
             values.add("(" + String.join(", ", filled) + ")");
         }
-        return "%s %s FROM %s (%s) AS %s"
+        String ids = "IDS %s (%s)"
+                .formatted(Sql.string(table.uuid().toString()), Sql.list(columns, column -> Integer.toString(column.fieldId())));
+        return "%s %s %s FROM %s (%s) AS %s"
                 .formatted(
                         StagedInsert.VERB,
-                        target,
+                        name,
+                        withIds ? ids : "(" + Sql.list(columns, column -> Sql.name(column.name())) + ")",
                         Sql.string(id.toString()),
                         String.join(", ", uploaded),
                         String.join(", ", values));
@@ -134,15 +146,5 @@ public final class StagedRows {
                 MetricsConfig.from(Map.of(TableProperties.DEFAULT_WRITE_METRICS_MODE, "none"), schema, null),
                 0,
                 ROW_GROUP_BYTES);
-    }
-
-    /** The worker checks the grants, and finds no rows if it takes the name for another table. */
-    private static Table find(Tenant tenant, String namespace, Name name) {
-        NamespaceResolver names = new NamespaceResolver(tenant, Grants.parse(List.of()));
-        return names.spellings(name, names.of(List.of(namespace))).stream()
-                .map(spelling -> Sources.ifPresent(() -> tenant.table(spelling)))
-                .flatMap(Optional::stream)
-                .findFirst()
-                .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table " + name));
     }
 }

@@ -144,8 +144,7 @@ public final class StatementContext {
     }
 
     List<Column> columns(String bound) {
-        JsonNode columns = Sql.json(sandbox.run(
-                "SELECT to_json(list([column_name, column_type])) FROM (DESCRIBE FROM (%s))".formatted(bound)));
+        JsonNode columns = Sql.json(sandbox.run(Sql.describing("(" + bound + ")")));
         List<Column> described = Streams.stream(columns)
                 .map(column ->
                         new Column(column.path(0).asText(), column.path(1).asText()))

@@ -41,8 +41,8 @@ public final class Statements {
             return StatementPlan.NOTHING;
         }
         if (tokens.peek(ROW_CHANGES)) {
-            References.checkSyntax(
-                    References.parseTree(tokens.source(), session.sandbox().run(References.treeOf(tokens.source()))));
+            String checked = with + " " + Insert.withQuotedNames(tokens.copy());
+            References.checkSyntax(References.parseTree(checked, session.sandbox().run(References.treeOf(checked))));
             StatementPlan plan = changeRows(session, with, tokens);
             return session.consumption()
                     .moved()
@@ -66,8 +66,8 @@ public final class Statements {
     /** Whether it is a query over tables and views. One over the system's catalog can list the whole tenant. */
     public static boolean isPlainQuery(String sql) {
         SqlTokens tokens = SqlTokens.of(sql);
-        return isQuery(tokens)
-                && SystemNames.words(tokens)
+        return (isQuery(tokens) || tokens.peek(DescribeParameters.VERB))
+ && SystemNames.words(tokens)
                         .noneMatch(word -> word.startsWith("pg_") || word.equals("information_schema"))
                 && !writes(tokens);
     }
@@ -122,6 +122,9 @@ public final class Statements {
         Optional<SettingChange> change = SettingChange.read(tokens);
         if (change.isPresent()) {
             return SetStatement.answer(session, change.get());
+        }
+        if (tokens.accept(DescribeParameters.VERB)) {
+            return DescribeParameters.answer(session, tokens);
         }
         if (tokens.accept("SHOW")) {
             return ShowStatements.show(session, tokens);

@@ -58,7 +58,7 @@ final class ViewShape {
     Optional<JsonNode> columns(TableIdentifier view) {
         try {
             return declare(view).map(name -> {
-                add("SELECT to_json(list([column_name, column_type])) FROM (DESCRIBE FROM %s)".formatted(name));
+                add(Sql.describing(name));
                 // Two transactions cannot create one schema.
                 synchronized (sandbox) {
                     return Sql.json(sandbox.runAside(script.toArray(String[]::new)));

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -125,6 +126,11 @@ public final class Placeholders {
         return text.toString();
     }
 
+    /** Whether some place has no cast. */
+    public boolean hasUncast() {
+        return places.stream().anyMatch(place -> place.cast().isEmpty() || place.cast().equals(IN_ANY));
+    }
+
     /** The parameters whose first place has no cast. */
     public BitSet bareAtFirst() {
         BitSet bare = new BitSet();
@@ -198,11 +204,25 @@ public final class Placeholders {
 
     /** The statement with a {@code ?} in each place. */
     public String unnumbered() {
+        return respelled(_ -> "?");
+    }
+
+    /** The statement with a parameter of its own in each place. */
+    public String numberedByPlace() {
+        return respelled(place -> "$" + (place + 1));
+    }
+
+    /** For each place, the index of its parameter. */
+    public List<Integer> indexes() {
+        return Lists.transform(places, Place::index);
+    }
+
+    private String respelled(IntFunction<String> byPlace) {
         StringBuilder text = new StringBuilder();
         int copied = 0;
-        for (Place place : places) {
-            text.append(sql, copied, place.start()).append('?');
-            copied = place.end();
+        for (int at = 0; at < places.size(); at++) {
+            text.append(sql, copied, places.get(at).start()).append(byPlace.apply(at));
+            copied = places.get(at).end();
         }
         return text.append(sql, copied, sql.length()).toString();
     }

@@ -55,6 +55,13 @@ public final class Sql {
         return items.stream().map(each).collect(Collectors.joining(", "));
     }
 
+    /** Gives a relation's columns as pairs of a name and a type. With no order of its own, the list could swap chunks of 2,048. */
+    public static String describing(String relation) {
+        return """
+                SELECT to_json(list([column_name, column_type] ORDER BY place))
+                FROM (SELECT *, row_number() OVER () AS place FROM (DESCRIBE FROM %s))""".formatted(relation);
+    }
+
     /** For text that repeats a table's types for each clause or row. Longer text would have too large a tree anyway. */
     public static void requireShort(long chars) {
         if (chars > MAX_JSON_CHARS / 4) {

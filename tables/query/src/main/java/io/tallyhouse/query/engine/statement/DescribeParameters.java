@@ -1,0 +1,47 @@
+package io.tallyhouse.query.engine.statement;
+
+import java.util.Map;
+import com.google.common.base.Joiner;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.ParameterMarks;
+import java.util.List;
+import java.util.ArrayList;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import java.util.Optional;
+import io.tallyhouse.query.engine.syntax.References;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
+/**
+ * Tells the types of the {@link ParameterMarks} in a query. Its result has a column of each type, whose name lists the places of
+ * that type. Only the PostgreSQL port sends it.
+ */
+public final class DescribeParameters {
+    public static final String VERB = "DESCRIBE PARAMETERS OF";
+
+    private DescribeParameters() {}
+
+    /** Returns the query that gives the result. */
+    static String answer(StatementContext session, SqlTokens tokens) {
+        String query = ParameterMarks.withElementsForLists(tokens.text());
+        Map<Integer, String> types = plan(session, query)
+                .or(() -> plan(session, withoutComputedOperands(session, query)))
+                .map(ParameterMarks::typesIn)
+                .orElse(Map.of());
+        Multimap<String, Integer> places = Multimaps.index(types.keySet(), types::get);
+        List<String> columns = new ArrayList<>(List.of("NULL::VARCHAR AS \" \""));
+        places.asMap()
+                .forEach((type, own) -> columns.add("%s AS %s"
+                        .formatted(ArrowForms.of("NULL::" + type, type), Sql.name(Joiner.on(' ').join(own)))));
+        return "SELECT %s LIMIT 0".formatted(String.join(", ", columns));
+    }
+
+    private static Optional<JsonNode> plan(StatementContext session, String query) {
+        return session.scans().planAsBound(session.bind(query));
+    }
+
+    private static String withoutComputedOperands(StatementContext session, String query) {
+        return ParameterMarks.withoutComputedOperands(
+                query, References.parseTree(query, session.sandbox().run(References.treeOf(query))));
+    }
+}

@@ -1,0 +1,91 @@
+package io.tallyhouse.query.engine.syntax;
+
+import java.util.Map;
+import com.google.common.collect.HashMultimap;
+import com.google.common.graph.Traverser;
+import java.util.regex.Pattern;
+import java.util.List;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+/**
+ * Strings that stand in the places of a query's parameters, so that its plan shows which type DuckDB gives each. See
+ * journal/design/types-of-parameters.md.
+ */
+public final class ParameterMarks {
+    /** Unicode leaves this character to private use. */
+    private static final String PREFIX = "\uE000";
+
+    private static final Pattern MARK = Pattern.compile(PREFIX + "\\d{1,5}");
+    private static final Traverser<JsonNode> NODES = Traverser.forTree(parent -> parent);
+
+    private ParameterMarks() {}
+
+    public static String of(int place) {
+        return PREFIX + place;
+    }
+
+    /** The query in which a mark that stands for a list stands for one of its elements. */
+    public static String withElementsForLists(String query) {
+        SqlTokens all = SqlTokens.of(query);
+        List<Token> tokens = all.rest();
+        Respelling text = new Respelling(all);
+        for (int at = 1; at + 3 < tokens.size(); at++) {
+            // A parameter's value has parentheses of its own.
+            if ((tokens.get(at).is("ANY") || tokens.get(at).is("ALL"))
+                    && tokens.get(at + 1).is("(")
+                    && tokens.get(at + 2).is("(")
+                    && MARK.matcher(tokens.get(at + 3).text()).matches()) {
+                text.replace(new Respelling.Span(at, at + 1), "");
+            }
+        }
+        return text.text();
+    }
+
+    /** The query with NULL for each compared value that is computed from a mark. With a string, {@code $1 + INTERVAL 1 DAY} has no type. */
+    public static String withoutComputedOperands(String query, JsonNode tree) {
+        Respelling text = new Respelling(SqlTokens.of(query));
+        for (JsonNode test : NODES.depthFirstPostOrder(tree)) {
+            if (SyntaxTree.type(test).matches("COMPARE_.*|OPERATOR_IS_NULL")) {
+                for (JsonNode operand : Iterables.concat(test, test.path("children"))) {
+                    if (operand.has("function_name") && SyntaxTree.strings(operand).anyMatch(MARK.asMatchPredicate())) {
+                        text.replace(operand, "NULL");
+                    }
+                }
+            }
+        }
+        return text.text();
+    }
+
+    /**
+     * The types of the marks that are compared as they are, or that count rows, by their places. Anywhere else the cast says too
+     * little: beside an integer, a factor would be an integer too.
+     */
+    public static Map<Integer, String> typesIn(JsonNode plan) {
+        SetMultimap<Integer, String> found = HashMultimap.create();
+        for (JsonNode node : NODES.depthFirstPreOrder(plan)) {
+            Iterable<JsonNode> operands = node.path("type").asText(node.path("comparison").asText()).startsWith("COMPARE_")
+                    ? Iterables.concat(node, node.path("children"))
+                    : node.has("limit_val") ? List.of(node.at("/limit_val/expression"), node.at("/offset_val/expression")) : List.of();
+            for (JsonNode operand : operands) {
+                JsonNode value = SyntaxTree.type(operand).equals("OPERATOR_CAST") ? operand.at("/children/0") : operand;
+                String mark = value.at("/value/value").asText();
+                if (MARK.matcher(mark).matches()) {
+                    found.put(Integer.valueOf(mark.substring(PREFIX.length())), scalarName(ValueType.of(operand)));
+                }
+            }
+        }
+        // With COLUMNS, one place meets several types.
+        return Maps.transformValues(
+                Multimaps.asMap(found), types -> types.size() == 1 ? Iterables.getOnlyElement(types) : "VARCHAR");
+    }
+
+    private static String scalarName(ValueType type) {
+        return switch (type.kind()) {
+            case EXACT, FLOATING, BOOLEAN, TIME -> type.name();
+            default -> type.id().matches("TIME|INTERVAL|BLOB") ? type.id() : "VARCHAR";
+        };
+    }
+}
