@@ -24,7 +24,7 @@ We did not make the casts read PM, because a text would then mean one time in a 
 
 **Cost.** Text is searched once more before it is cast. This was not timed.
 
-**What is left.** `from_json` is not guarded if its structure is computed. Neither it nor `cast_to_type` is guarded if it is called as a method.
+**What is left.** `from_json` is not guarded if its structure is computed. Neither it nor `cast_to_type` is guarded if it is called as a method. [A later fix](text-was-misread-as-a-date.md) mended both.
 
 **Tests.** `SqlHalfDaysIT`, `MendedExpressionsIT#aWriteStoresNoMisreadText`, and the latter's list of refusals.
 

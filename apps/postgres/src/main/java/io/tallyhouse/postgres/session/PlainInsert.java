@@ -39,7 +39,9 @@ record PlainInsert(InsertTarget target, int width, List<Cell> cells) {
             "(?i)(small|big)?int(eger|[248])?|bool(ean)?|text|varchar(\\(\\d+\\))?|uuid|jsonb?"
                     + "|date|time(stamp(tz)?)?( with(out)? time zone)?|real|float[48]?|double precision|(numeric|decimal)\\(\\d+, ?\\d+\\)");
 
-    /** DuckDB keeps a decimal of up to so many digits in a long, as it does such a constant. */
+    private static final Pattern TEXT_TYPE = Pattern.compile("(?i)text|varchar.*|jsonb?");
+
+/** DuckDB keeps a decimal of up to so many digits in a long, as it does such a constant. */
     private static final int SHORT_DIGITS = 18;
 
     private static final int CELL_BYTES = 128;
@@ -100,17 +102,17 @@ tokens.expect("VALUES");
             return cell;
         }
         return cell.filter(_ -> PLAIN_TYPE.matcher(tokens.text()).matches())
-                .filter(PlainInsert::needsNoMending)
+                .filter(uncast -> needsNoMending(uncast, tokens.text()))
                 .map(uncast -> uncast.as(tokens.text()));
     }
 
     /** The worker corrects a cast of some texts only if it sees them in the statement. */
-    private static boolean needsNoMending(Cell cell) {
+    private static boolean needsNoMending(Cell cell, String type) {
         String text = cell.text();
         return text == null
                 || (!cell.form().contains("unhex")
-                        && !TextCasts.mayBeMisread(text)
-                        && OffsetDays.withMidnight(text).equals(text));
+                        && (TEXT_TYPE.matcher(type).matches()
+                                || (!TextCasts.mayBeMisread(text) && OffsetDays.withMidnight(text).equals(text))));
     }
 
     private static Optional<Cell> unquoted(String text) {
@@ -134,10 +136,15 @@ tokens.expect("VALUES");
             case Map<?, ?> typed when typed.get("value") instanceof NullNode -> Optional.of(Cell.NULL);
             case Map<?, ?> typed
             when typed.get("value") instanceof String text && typed.get("type") instanceof String type ->
-                Optional.of(type.equals("BLOB") ? new Cell("unhex(%s)", text) : new Cell(Cell.BARE, text).as(type))
+                Optional.of(type.equals("BLOB") ? new Cell("unhex(%s)", text) : new Cell(Cell.BARE, text).as(asOnThisPort(type)))
                         .filter(_ -> !type.startsWith("TIMESTAMP") || !TextCasts.mayBeMisread(text));
             default -> Optional.empty();
         };
+    }
+
+    /** The statement that adds the rows is read as a client's, in which FLOAT has eight bytes. */
+    private static String asOnThisPort(String type) {
+        return type.equals("FLOAT") ? "REAL" : type;
     }
 
     private static Optional<Cell> decimal(BigDecimal number) {

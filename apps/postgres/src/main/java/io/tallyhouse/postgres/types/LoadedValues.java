@@ -1,5 +1,10 @@
 package io.tallyhouse.postgres.types;
 
+import java.math.BigDecimal;
+import io.tallyhouse.query.engine.syntax.PostgresConstants;
+import com.google.common.primitives.Bytes;
+import org.apache.iceberg.types.Types;
+import com.google.common.base.Ascii;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -33,8 +38,12 @@ public final class LoadedValues {
         };
     }
 
-    public static ByteBuffer text(PgType type, boolean isBinary, byte[] sent) {
+    public static ByteBuffer text(PgType type, Types.NestedField column, boolean isBinary, byte[] sent) {
         PgScalar scalar = type.scalar();
+        if (scalar == PgScalar.JSON) {
+            String json = decoded(scalar, isBinary, ByteString.copyFrom(sent));
+            return ByteBuffer.wrap(NestedValues.forCast(json, column).getBytes(UTF_8));
+        }
         if (!type.isArray() && isReadAsSent(scalar, isBinary, sent)) {
             return ByteBuffer.wrap(sent);
         }
@@ -56,7 +65,9 @@ public final class LoadedValues {
 
     private static boolean isReadAsSent(PgScalar type, boolean isBinary, byte[] sent) {
         boolean mayBeBeforeChrist = sent.length > 0 && sent[sent.length - 1] == 'C';
-        return (type == PgScalar.TEXT || (!isBinary && type != PgScalar.BYTEA && !mayBeBeforeChrist))
+        boolean mayBeRounded = (type == PgScalar.INT4 || type == PgScalar.INT8)
+                && (Bytes.contains(sent, (byte) '.') || Bytes.lastIndexOf(sent, (byte) '-') > 0);
+        return (type == PgScalar.TEXT || (!isBinary && type != PgScalar.BYTEA && !mayBeBeforeChrist && !mayBeRounded))
                 && Utf8.isWellFormed(sent);
     }
 
@@ -76,7 +87,17 @@ public final class LoadedValues {
                 yield ParameterValues.hexDigits(text);
             }
             case DATE, TIMESTAMP, TIMESTAMPTZ -> ParameterValues.withEra(text);
+            case INT4, INT8 -> requireWhole(text);
             default -> text;
         };
+    }
+
+    /** DuckDB would round it. A whole number may have a point, as pandas gives one to a column that has gaps. */
+    static String requireWhole(String text) {
+        String number = text.strip().replace("_", "");
+        if (PostgresConstants.NUMBER.matcher(number).matches() && new BigDecimal(number).stripTrailingZeros().scale() > 0) {
+            throw SqlState.INVALID_TEXT_REPRESENTATION.because("%s is no integer".formatted(Ascii.truncate(number, 50, "...")));
+        }
+        return text;
     }
 }

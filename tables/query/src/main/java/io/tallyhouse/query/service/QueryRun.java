@@ -194,6 +194,10 @@ final class QueryRun {
                 return Optional.of(QueryCommand.End.newBuilder().setResult(tryOnce()));
             } catch (RequestException failed) {
                 failure = failed;
+            } catch (StackOverflowError tooDeep) {
+                // It would happen on every worker.
+                LOG.warn("query {} overflowed its stack", query.getId().getUuid(), tooDeep);
+                failure = (committing ? Failure.UNKNOWN : Failure.TOO_LARGE).because("the statement is nested too deeply");
             } catch (PartlyDone half) {
                 requireHeld();
                 return Optional.of(QueryCommand.End.newBuilder()

@@ -1,5 +1,7 @@
 package io.tallyhouse.tests.sql;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -199,5 +201,43 @@ class FaultyOperatorsIT extends SqlTest {
             plain.run("SET disabled_optimizers = 'expression_rewriter'");
         }
         assertThat(plain.rows(sql)).hasSize(1).doesNotContain(right);
+    }
+
+    @Test
+    void aColumnWithItsSchemaDoesNotPassOverASnapshot() {
+        run("CREATE TABLE users AS SELECT 1 AS id");
+        run("INSERT INTO users VALUES (2)");
+
+        assertCases("""
+                !use an alias @ FROM app.users WHERE id NOT IN (SELECT app.users.id FROM app.users AT (VERSION => 1))
+                2             @ SELECT app.users.id FROM app.users WHERE id NOT IN (SELECT users.id FROM app.users AT (VERSION => 1))""");
+    }
+
+    @Test
+    void aFieldBesideAListCanBeComparedWithANullConstant() {
+        run("CREATE TABLE visits (context STRUCT(tags TEXT[], seats INT))");
+        run("INSERT INTO visits VALUES ({tags: NULL, seats: 1}), (NULL), ({tags: NULL, seats: 3})");
+        run("ALTER TABLE visits ADD COLUMN seats INT");
+
+        assertRows("SELECT count(*) FROM visits WHERE context.seats IS DISTINCT FROM seats", "2");
+        assertRows("SELECT count(*) FROM (SELECT context.seats AS n FROM visits) WHERE n IS NOT DISTINCT FROM NULL", "1");
+        assertRows("SELECT count(*) FROM visits WHERE context.seats IS DISTINCT FROM NULL::INT", "2");
+    }
+
+    @Test
+    void noRareFormOfAQuantileSpoilsLongDecimals() {
+        assertCases("""
+                !DECIMAL(38, n) @ SELECT list_aggregate([1234567890123456.77, 1234567890123456.79], 'median')
+                !DECIMAL(38, n) @ SELECT mad(x) FROM (VALUES (1234567890123456.71), (1234567890123456.79)) v(x)
+                true|true       @ SELECT list_aggregate([1.5, 2.5], 'median') = 2, mad(x) = 0.5 FROM (VALUES (1.5), (2.5)) v(x)""");
+    }
+
+    @Test
+    void aDeleteTakesThousandsOfIds() {
+        run("CREATE TABLE many AS SELECT range AS id FROM range(30000)");
+        String ids = IntStream.range(0, 10_000).mapToObj(n -> "" + 3 * n).collect(Collectors.joining(","));
+
+        assertThat(run("DELETE FROM many WHERE id IN (%s)".formatted(ids)).rows()).isEqualTo(10_000);
+        assertRows("SELECT count(*) FROM many", "20000");
     }
 }

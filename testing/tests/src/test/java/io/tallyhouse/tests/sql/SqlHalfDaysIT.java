@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** No text loses its AM or PM on its way to a timestamp. */
+/** No text loses its AM or PM, its century, its era or its zone on its way to a date or a time. */
 class SqlHalfDaysIT extends SqlTest {
     /** Each counts one row, if the text {@code s} of its table is ten in the morning. */
     private static final String QUERIES = """
@@ -42,6 +42,11 @@ class SqlHalfDaysIT extends SqlTest {
             FROM $ WHERE from_json(p, '{"seen": "timestamp"}').seen = ts
             FROM $ WHERE from_json(p, '"STRUCT(timestamp TEXT, seen DATETIME)"').seen = ts
             FROM $ WHERE json_transform_strict(to_json([s]), '"TIMESTAMP(3)[]"')[1] = ts
+            FROM $ WHERE from_json(p, '{"seen": "time' || 'stamp"}').seen = ts
+            FROM $ WHERE p.from_json('{"seen": "TIMESTAMP (3)"}').seen = ts
+            FROM $ WHERE to_json([s]).from_json('"TIMESTAMP ARRAY"')[1] = ts
+            FROM $ WHERE s.cast_to_type(ts) = ts
+            FROM $ WHERE s::TIMESTAMP (3) = ts
             FROM $ QUALIFY lag(ts, 1, s) OVER () = ts
             FROM $ QUALIFY lead([ts], 1, [s]) OVER () = [ts]
             FROM $ WHERE list_resize([ts], 2, s)[2] = ts
@@ -132,5 +137,66 @@ class SqlHalfDaysIT extends SqlTest {
                 .map(filter -> () -> assertThat(run("FROM am WHERE " + filter).filesRead())
                         .as(filter)
                         .isEqualTo(1)));
+    }
+
+    @Test
+    void aDateIsRefusedIfItsYearOrItsEraWouldChange() {
+        String queries = """
+                s::DATE FROM $
+                date(s) FROM $ GROUP BY date(s)
+                s::TIMESTAMP::DATE FROM $
+                s::TIMESTAMPTZ::DATE FROM $
+                p.day::DATE FROM $
+                (SELECT s FROM $)::DATE
+                list_min(ARRAY(SELECT s FROM $)::DATE[])
+                list_min(CAST([s] AS DATE ARRAY)) FROM $
+                unnest([s])::DATE FROM $
+                COLUMNS('^s$')::DATE FROM $
+                ({day: s, kept: '1/2/3'}::STRUCT(day DATE, kept TEXT)).day FROM $
+                from_json(p, '{"day": "da' || 'te"}').day FROM $
+                from_json(to_json([s]), '"DATE ARRAY"')[1] FROM $
+                s.cast_to_type(day) FROM $
+                day FROM $ WHERE s >= day
+                day FROM $ WHERE p.day >= day
+                day FROM $ WHERE p.day >= day::TIMESTAMPTZ
+                '?'::DATE
+                day FROM $ WHERE day = '?'::TIMESTAMP
+                day FROM $ WHERE day = '?'
+                day::DATE FROM generate_series(('?' || '')::DATE, DATE '2027-03-04', INTERVAL 1000 YEAR) r(day)""";
+        List<String> texts = List.of("2027-03-04 00:00:00", "3/4/27", "2027-03-04 00:00:00 BC");
+        for (int at = 0; at < texts.size(); at++) {
+            run("CREATE TABLE t%d AS SELECT s, DATE '2027-03-04' AS day, json_object('day', s) AS p FROM (SELECT '%s' AS s)"
+                    .formatted(at, texts.get(at)));
+            String outcome = at == 0 ? "2027-03-04" : "!short year";
+            assertCases(queries.replace(" $", " t" + at)
+                    .replace("?", texts.get(at))
+                    .replaceAll("(?m)^(.+)$", outcome + " @ SELECT #1::VARCHAR FROM (SELECT $1)"));
+        }
+        assertCases("""
+                !short year @ INSERT INTO t0 (day) VALUES ('3/4/27')
+                !short year @ INSERT INTO t0 (day) SELECT s FROM t2
+                !short year @ UPDATE t0 SET day = (SELECT p.day FROM t1)
+                !short year @ FROM t0 AT (TIMESTAMP => '3/4/27')
+                !2 columns  @ SELECT (SELECT s, s FROM t0)::DATE
+                true|true   @ SELECT TRY_CAST(s AS DATE) IS NULL, TRY_CAST(p.day AS TIMESTAMP) IS NULL FROM t1
+                3|-43       @ SELECT year('0003-04-27'::DATE), year('0044-03-15 (BC)'::DATE)
+                4           @ SELECT day((s[:10] || ' 10:00:00 PM')::DATE) FROM t0""");
+    }
+
+    @Test
+    void aZoneMeansWhatItDoesInPostgresOrIsRefused() {
+        run("CREATE TABLE t AS SELECT '2027-07-01 12:00:00 ' AS noon, NULL::TIMESTAMPTZ AS seen");
+        run("UPDATE t SET seen = noon || 'BST'");
+
+        assertCases("""
+                11|20|11 @ SELECT hour(seen), hour((noon || 'pst')::TIMESTAMPTZ), hour(TIMESTAMPTZ '2027-07-01 12:00:00 CET') FROM t
+                17|11    @ SELECT hour((noon || 'EST')::TIMESTAMPTZ), hour((noon || 'Europe/London')::TIMESTAMPTZ) FROM t
+                11       @ SELECT hour(strptime(noon || 'BST', '%Y-%m-%d %H:%M:%S %Z')) FROM t
+                !Europe/London @ SELECT (noon || 'AST')::TIMESTAMPTZ FROM t
+                !Europe/London @ SELECT [noon || 'BST']::TIMESTAMPTZ[] FROM t
+                !Europe/London @ SELECT strptime(noon || 'NST', '%Y-%m-%d %H:%M:%S %Z') FROM t
+                !Europe/London @ FROM t WHERE seen > '2027-07-01 12:00:00 BST'
+                !Europe/London @ SELECT seen AT TIME ZONE 'BST' FROM t
+                !Europe/London @ SELECT make_timestamptz(2027, 7, 1, 12, 0, 0, 'BST')""");
     }
 }

@@ -522,4 +522,33 @@ class SqlRoundingIT extends SqlTest {
             run("INSERT INTO n VALUES (0.5, 1)");
         }
     }
+
+    @Test
+    void jsonIsComparedAsTheTimeOrTheUuidThatItHolds() {
+        run("""
+                CREATE TABLE taps AS SELECT '6f1d2c3b-8a4e-4b7f-9c0d-1e2f3a4b5c6d'::UUID AS device, json_object(
+                    'west', '2027-01-05T19:00:00-08:00', 'east', '2027-01-06T07:00:00+09:00', 'plain', '2027-01-06 00:00:00',
+                    'device', upper(device::VARCHAR), 'other', 'anonymous') AS p""");
+
+        assertCases("""
+                true|false|true @ SELECT p.west >= DATE '2027-01-06', p.east >= DATE '2027-01-06', p.plain = DATE '2027-01-06' FROM taps
+                true|true       @ SELECT p.west = TIMESTAMP '2027-01-06 03:00', p ->> 'west' >= DATE '2027-01-06' FROM taps
+                true|false|true @ SELECT p.device = device, p.other = device, p.other <> device FROM taps""");
+        TestEngine.Query inTokyo = engine.query(
+                tenant, "SELECT p.east >= DATE '2027-01-06', p.plain = TIMESTAMPTZ '2027-01-06 00:00:00+09' FROM taps");
+        inTokyo.timeZone = "Asia/Tokyo";
+        inTokyo.finish();
+        assertThat(inTokyo.rows()).containsExactly("true|true");
+    }
+
+    @Test
+    void anArrowBindsBeforeAConcatenation() {
+        run("CREATE TABLE plans AS SELECT json_object('plan', 'pro', 'n', 2) AS p");
+
+        assertCases("""
+                pro-x|x-pro|pro2 @ SELECT p -> 'plan' || '-x', 'x-' || p -> 'plan', p -> 'plan' || p -> 'n' FROM plans
+                2|ab             @ SELECT (p -> ('n' || ''))::INT, list_transform(['b'], x -> 'a' || x)[1] FROM plans
+                !-> before ||    @ SELECT coalesce(p, p) -> 'plan' || '-x' FROM plans
+                !-> before ||    @ SELECT upper(p -> ('plan') || '-x') FROM plans""");
+    }
 }

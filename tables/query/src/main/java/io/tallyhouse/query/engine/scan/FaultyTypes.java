@@ -53,8 +53,18 @@ final class FaultyTypes {
             if (node.path("type").asText(node.path("comparison").asText()).startsWith("COMPARE_")) {
                 Iterables.concat(node, node.path("children")).forEach(FaultyTypes::checkCompared);
             }
+            if (node.path("type").asText().endsWith("DISTINCT_FROM") && takesAFieldBesideAList(node)) {
+                // Its Parquet reader fails if the other side is a NULL constant, as an added column is in older files.
+                sandbox.leaveOut("filter_pushdown");
+            }
             node.path("conditions").forEach(condition -> checkJoin(condition.path("right")));
         }
+    }
+
+    private static boolean takesAFieldBesideAList(JsonNode test) {
+        return test.findValues("return_type").stream()
+                .anyMatch(type -> type.path("id").asText().equals("STRUCT")
+                        && type.findValuesAsText("id").stream().anyMatch(id -> id.matches("LIST|MAP")));
     }
 
     /** The cast would drop the minutes of a zone such as UTC+05:30. One that was written has been mended by a replacement. */

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import com.google.common.collect.Iterables;
 import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
 import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 import static org.apache.iceberg.expressions.Expressions.or;
@@ -16,13 +17,22 @@ import org.apache.iceberg.types.Type;
  * Where it rules out a partition, the conditions hold for every row there. Whatever it does not know passes all rows.
  */
 record RejectedRows(FilterPushdown columns) {
-    Expression byAny(Iterable<JsonNode> conditions) {
+    /** Each adds a level to a tree that Iceberg binds by recursion. */
+ private static final int MAX_TERMS = 150;
+
+ Expression byAny(Iterable<JsonNode> conditions) {
+                if (Iterables.size(conditions) > MAX_TERMS) {
+            return alwaysTrue();
+        }
         return Streams.stream(conditions).map(this::by).reduce(alwaysFalse(), Expressions::or);
     }
 
     private Expression by(JsonNode condition) {
         JsonNode children = condition.path("children");
         JsonNode first = children.path(0);
+        if (children.size() > MAX_TERMS) {
+            return alwaysTrue();
+        }
         return switch (condition.path("type").asText()) {
             case "CONJUNCTION_AND" -> byAny(children);
             case "CONJUNCTION_OR" -> Streams.stream(children).map(this::by).reduce(alwaysTrue(), Expressions::and);

@@ -248,13 +248,8 @@ final class TypedForms {
         if (result.contains("DECIMAL")) {
             TextCasts.EXPONENT.refuse(constant);
         }
-        if (result.contains("TIMESTAMP WITH TIME ZONE")) {
-            TextCasts.ZONE.refuse(constant);
-        }
-        if (result.stream().anyMatch(TextCasts::isPlainTime)) {
-            TextCasts.HALF_DAY.refuse(constant);
-        }
-        refuseIf(
+        TextCasts.ofTimes(result).forEach(check -> check.refuse(constant));
+refuseIf(
                 result.contains("TIMESTAMP_S") && typesIn(value).contains("TIMESTAMP_NS"),
                 "a cast from TIMESTAMP_NS to TIMESTAMP_S; cast to TIMESTAMP first");
     }

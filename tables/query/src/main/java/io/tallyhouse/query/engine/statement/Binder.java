@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.statement;
 
+import io.tallyhouse.query.engine.syntax.QualifiedColumns;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
@@ -50,7 +51,7 @@ final class Binder {
     /** The present means the head, even if the clock that dated it is ahead of this machine's. */
     private static final String TIME_IN_MS = """
             SELECT to_json(epoch_ms(CASE WHEN #1 >= now() THEN TIMESTAMPTZ '9999-01-01 00:00:00Z' ELSE #1 END))
-            FROM (SELECT CAST(tallyhouse_midnight((%s)) AS TIMESTAMPTZ))""";
+            FROM (SELECT CAST(tallyhouse_zoned(tallyhouse_midnight((%s))) AS TIMESTAMPTZ))""";
 
     private static final Map<String, Long> PRESENT =
             Map.of("timestamp-ms", Instant.parse("9999-01-01T00:00:00Z").toEpochMilli());
@@ -134,6 +135,8 @@ final class Binder {
                         .map(Found::table)
                         .filter(PinnedTable::hidesRowNumbers)
                         .isPresent());
+        QualifiedColumns.refuseOver(
+                references.stream().filter(each -> !each.unit().isEmpty() || numbered.has(each)).toList(), tree);
         return References.replaced(
                 text,
                 references,
@@ -181,10 +184,6 @@ final class Binder {
         return SystemCatalog.view(reference.name());
     }
 
-    private List<Reference> references(SqlTokens query) {
-        return References.in(query, tree(query));
-    }
-
     private JsonNode tree(SqlTokens query) {
         JsonNode tree = References.parseTree(query.source(), sandbox.run(References.treeOf(query.source())));
         plans.avoid(tree);
@@ -216,10 +215,12 @@ final class Binder {
         }
         boolean isTime = reference.unit().equalsIgnoreCase("TIMESTAMP");
         String query = (isTime ? TIME_IN_MS : "SELECT to_json((%s))").formatted(reference.moment());
-        if (!references(SqlTokens.of(query)).isEmpty()) {
+        SqlTokens written = SqlTokens.of(query);
+        JsonNode tree = tree(written);
+        if (!References.in(written, tree).isEmpty()) {
             throw Failure.INVALID.because("an AT clause cannot read a table");
         }
-        JsonNode value = Sql.json(sandbox.run(query));
+        JsonNode value = Sql.json(sandbox.run(FaultyForms.respelled(written, tree, sandbox::run)));
         if (value.isTextual()) {
             return Map.of("tag", value.asText());
         }

@@ -103,7 +103,7 @@ final class Insert {
     }
 
     /** A value of this type, before it is cast for the column. */
-    static String forColumn(PinnedTable table, String name, String value, String type) {
+    private static String forColumn(PinnedTable table, String name, String value, String type) {
         Types.NestedField column = table.schema().asStruct().caseInsensitiveField(name);
         boolean isText = column != null && SqlTypes.readName(column).equals("VARCHAR");
         return isText && type.equals(DeclaredTypes.JSON) ? JsonTexts.textOf(value) : value;

@@ -63,7 +63,7 @@ final class StagedInsert {
                 choices.add(
                         type.equals("BLOB") && NewRow.column(table, column).type() instanceof Types.StringType
                                 ? "decode(%s)".formatted(value)
-                                : Insert.forColumn(table, column, value, type));
+                                : value);
             }
             values.add(
                     choices.size() == 1

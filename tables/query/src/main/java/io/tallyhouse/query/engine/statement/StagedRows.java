@@ -70,6 +70,10 @@ public final class StagedRows {
         return 3 * Math.min(bytes, FILE_BYTES) + (long) texts * COLUMN_BUFFER_BYTES;
     }
 
+    public List<Types.NestedField> columns() {
+        return columns;
+    }
+
     /** @param texts in UTF-8. They must not be changed afterwards. */
     public void add(List<@Nullable ByteBuffer> texts) {
         if (uncheckedBytes >= BYTES_BETWEEN_CHECKS && isFull()) {

@@ -49,7 +49,10 @@ final class Comparands {
                         WHEN starts_with(IT, '"') THEN 's' || json_extract_string(IT, '$')
                         WHEN IT = 'null' THEN 's' || for_null ELSE 's' || IT END""", """
                     flag(value) AS ONCE tallyhouse_number(
-                        CASE WHEN NUMERAL THEN IT ELSE IT::JSON::BOOLEAN::INTEGER::VARCHAR END)""")
+                        CASE WHEN NUMERAL THEN IT ELSE IT::JSON::BOOLEAN::INTEGER::VARCHAR END)""", """
+                    uuid(value) AS ONCE coalesce(TRY_CAST(IT AS UUID)::VARCHAR, IT)""", """
+                    local(value) AS ONCE CASE WHEN system.main.regexp_matches(IT, '(?i):[0-9.]+ *([z+-]|[a-z]{2}[a-z/])')
+                        THEN tallyhouse_zoned(IT)::TIMESTAMPTZ::TIMESTAMP ELSE IT::TIMESTAMP END""")
             .map(macro -> "CREATE MACRO tallyhouse_"
                     + macro.replace("ONCE", "list_transform([value::VARCHAR], lambda IT:")
                             .replace("NUMERAL", IS_NUMBER.formatted("IT"))
@@ -79,8 +82,11 @@ final class Comparands {
     List<UnaryOperator<String>> forms() {
         List<UnaryOperator<String>> exact = exactForms();
         // By itself, DuckDB casts no text to a time in a search of a list or a subquery.
-        if (!has(this::mayLoseHalfDay)
-                || (exact.isEmpty() && has(side -> side.operand().role() != Role.VALUE))) {
+                if (!has(this::mayLoseHalfDay)
+                || (exact.isEmpty()
+                        && (has(side -> side.operand().role() != Role.VALUE)
+                                // The plan judges a constant that is left as it is.
+                                || !has(side -> mayLoseHalfDay(side) && !side.operand().isLiteral())))) {
             return exact;
         }
         List<UnaryOperator<String>> forms = new ArrayList<>();
@@ -92,10 +98,10 @@ final class Comparands {
         return forms;
     }
 
-    /** A text beside a date is read as a timestamp too. A lone constant is judged in the plan. */
+    /** A text beside a date is read as a timestamp too. */
     private boolean mayLoseHalfDay(Side side) {
         return side.type().isTextual()
-                && !side.operand().isLiteral()
+                && (!side.operand().isLiteral() || side.operand().string().filter(TextCasts.HALF_DAY::misreads).isPresent())
                 && has(other -> other.type().isCoarseTime() || side.type().mayLoseHalfDayIn(other.type()));
     }
 
@@ -122,12 +128,15 @@ final class Comparands {
                 .filter(type -> type.id().matches("UUID|TIME|TIMESTAMP_NS|TIMESTAMP WITH TIME ZONE"))
                 .findFirst();
         if (spelled.isPresent()) {
-            // In a list or a subquery, DuckDB would make JSON of these, and compare the spellings.
+            // DuckDB would make JSON of these, and compare the spellings.
             boolean isSearch = has(side -> side.operand().role() != Role.VALUE);
-            return hasJson && isSearch ? castTo(spelled.get().name()) : List.of();
+            if (hasJson && !isSearch && spelled.get().id().equals("UUID")) {
+                return each(side -> value -> "tallyhouse_uuid(%s)".formatted(side.is(Kind.JSON) ? textOf(value) : value));
+            }
+            return hasJson ? castTo(spelled.get().name()) : List.of();
         }
         if (has(side -> side.is(Kind.TIME))) {
-            return hasJson || has(side -> side.type().isCoarseTime()) ? castTo("TIMESTAMP") : List.of();
+            return hasJson || has(side -> side.type().isCoarseTime()) ? asLocalTimes() : List.of();
         }
         if (!hasJson || has(side -> side.is(Kind.OTHER))) {
             return List.of();
@@ -163,6 +172,13 @@ final class Comparands {
                 value -> "CAST(%s AS %s)".formatted(type.endsWith("ZONE") ? ZoneMinutes.mended(value) : value, type);
         return each(side -> value ->
                 side.is(Kind.JSON) ? cast.apply(textOf(value)) : side.is(Kind.TEXT) ? cast.apply(value) : value);
+    }
+
+    /** A plain cast would drop a text's offset. */
+    private List<UnaryOperator<String>> asLocalTimes() {
+        return each(side -> value -> side.type().isTextual()
+                ? "tallyhouse_local(%s)".formatted(side.is(Kind.JSON) ? textOf(value) : value)
+                : value);
     }
 
     private List<UnaryOperator<String>> asNumbers() {

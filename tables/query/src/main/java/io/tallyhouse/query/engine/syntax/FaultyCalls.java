@@ -24,7 +24,9 @@ public final class FaultyCalls {
                     'DuckDB gives a wrong quantile of times that include -infinity; use quantile_disc')
                 ELSE value END""", """
             CREATE MACRO tallyhouse_bounded_once(value) AS
-                list_transform([value], lambda tallyhouse_one: tallyhouse_bounded(tallyhouse_one))[1]""");
+                list_transform([value], lambda tallyhouse_one: tallyhouse_bounded(tallyhouse_one))[1]""", """
+            CREATE MACRO tallyhouse_exact_once(value) AS
+                list_transform([value], lambda tallyhouse_one: tallyhouse_exact(tallyhouse_one))[1]""");
 
     private final Respelling text;
     /** Each aggregate of a PIVOT must stay one call. */
@@ -43,6 +45,11 @@ public final class FaultyCalls {
             case "reservoir_quantile" -> takeExactQuantile(call);
             case "count_if", "countif" -> countNoneAsZero(call);
             case "median", "quantile_cont", "percentile_cont", "mad", "list_median", "list_mad" -> guardQuantile(call);
+            case "list_aggregate", "list_aggr", "array_aggregate", "array_aggr", "aggregate" -> {
+                if (SyntaxTree.strings(call.path("arguments")).anyMatch(name -> name.matches("(?i)median|mad|quantile_cont"))) {
+                    guardQuantile(call);
+                }
+            }
             case "json_merge_patch" -> patchAnObject(call);
             case "date_diff", "datediff" -> countQuarters(call);
             case "strptime", "try_strptime" -> requireRealDay(call);
@@ -90,7 +97,9 @@ public final class FaultyCalls {
         if (!isChained && !values.isMissingNode() && !values.has("literal")) {
             // A macro runs a subquery anew wherever it names its operand.
             String guard = values.findValue("subquery") == null ? "tallyhouse_bounded" : "tallyhouse_bounded_once";
-            text.replace(values, "%s(%s)".formatted(guard, text.operand(values)));
+            String bounded = "%s(%s)".formatted(guard, text.operand(values));
+            // A small deviation does not show that its values were too long for a double.
+            text.replace(values, function.endsWith("mad") ? "tallyhouse_exact_once(%s)".formatted(bounded) : bounded);
         }
         String guarded = isChained
                 ? text.operand(call).replaceFirst("(?i)\\.\\s*" + function + "\\b", ".tallyhouse_bounded()$0")

@@ -66,6 +66,7 @@ public final class FaultyForms {
             return;
         }
         RefusedForms.check(node, text);
+ JsonArrows.refuseOthers(node, text);
         if (node.has("group_sets")) {
             GroupSpellings.respell(node, text);
         }
@@ -89,7 +90,7 @@ public final class FaultyForms {
             JsonTexts.respellChain(node, text);
             numerics.respell(node);
             TextCasts.respell(node, text);
-            TextCasts.respellCall(node, text);
+            TimeCasts.respell(node, text, duckDb);
             mendCast(node);
             tellIndexFromKey(node);
         }

@@ -1,5 +1,8 @@
 package io.tallyhouse.query.engine.syntax;
 
+import java.util.regex.Pattern;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import io.tallyhouse.query.engine.syntax.Respelling.Span;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -7,15 +10,17 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Puts {@code p -> 'a'} in parentheses where it is tested. The arrow also makes a lambda, so DuckDB binds it last of all, and would
+ * Puts {@code p -> 'a'} in parentheses where it is tested or joined to a text. The arrow also makes a lambda, so DuckDB binds it last of all, and would
  * look {@code p -> 'a' > 0} up under the key {@code 'a' > 0}.
  */
 public final class JsonArrows {
     private static final String[] TESTS = {
-        "=", "<", ">", "!", "AND", "OR", "NOT", "IN", "IS", "BETWEEN", "LIKE", "ILIKE", "SIMILAR"
+        "=", "<", ">", "!", "|", "AND", "OR", "NOT", "IN", "IS", "BETWEEN", "LIKE", "ILIKE", "SIMILAR"
     };
 
-    private final List<Token> tokens;
+    private static final Pattern TAKES_A_LAMBDA = Pattern.compile("(?i).*(transform|apply|filter|reduce|columns|invoke)");
+
+ private final List<Token> tokens;
 
     private JsonArrows(List<Token> tokens) {
         this.tokens = tokens;
@@ -28,6 +33,24 @@ public final class JsonArrows {
         Respelling text = new Respelling(query);
         new JsonArrows(query.rest()).bind(text);
         return SqlTokens.of(text.text());
+    }
+
+    /** Refuses an arrow before {@code ||} that has been left as it is, since its value or its key is computed. */
+    static void refuseOthers(JsonNode parent, Respelling text) {
+        if (parent.has("expression") && !parent.has("type")) {
+            // It only wraps an argument, which has been judged with its call.
+            return;
+        }
+        boolean takesALambda = TAKES_A_LAMBDA.matcher(SyntaxTree.function(parent)).matches() || parent.has("columns");
+        Stream<JsonNode> parts = Streams.concat(
+                SyntaxTree.arguments(parent).stream(),
+                parent.valueStream().flatMap(part -> part.isArray() ? part.valueStream() : Stream.of(part)));
+        RefusedForms.refuseIf(
+                !takesALambda
+                        && parts.anyMatch(arrow -> arrow.path("syntax_type").asText().equals("SINGLE_ARROW")
+                                && SyntaxTree.function(arrow.path("expr")).equals("||")
+                                && text.follows(arrow.path("expr"), ">")),
+                "-> before ||; write (json -> key) || text, or json -> (key || text)");
     }
 
     private void bind(Respelling text) {
@@ -70,7 +93,7 @@ public final class JsonArrows {
         return is(parameter - 1, "(", ",")
                 && arrowAt(parameter + 1) == 2
                 && isName(bracket - 1)
-                && tokens.get(bracket - 1).text().matches("(?i).*(transform|apply|filter|reduce|columns|invoke)");
+                && TAKES_A_LAMBDA.matcher(tokens.get(bracket - 1).text()).matches();
     }
 
     /** How many tokens it has. */

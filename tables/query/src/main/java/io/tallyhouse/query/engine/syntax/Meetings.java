@@ -71,11 +71,10 @@ public final class Meetings {
             return respelled(plans);
         }
         if (plan.isEmpty()) {
-            plans.apply(query.source())
-                    .ifPresent(written -> refuseCasts(
-                            written,
-                            false,
-                            "this comparison of a number or a date with text or JSON; cast both to one type"));
+            plans.apply(query.source()).ifPresent(written -> {
+                refuseCasts(written, false, "this comparison of a number or a date with text or JSON; cast both to one type");
+                TimeCasts.refuseUnguarded(written);
+            });
             return query.source();
         }
         refuseCasts(
@@ -112,7 +111,11 @@ public final class Meetings {
         ExactOperands exact = new ExactOperands(text, tree, duckDb);
         for (JsonNode node : nodes) {
             for (Meeting meeting : at(node)) {
-                Optional.ofNullable(types.get(meeting)).ifPresent(own -> exact.respell(meeting, own));
+                if (meeting.form() == Meeting.Form.CAST) {
+                    TimeCasts.respell(meeting, types.getOrDefault(meeting, List.of()), text);
+                } else if (types.containsKey(meeting)) {
+                    exact.respell(meeting, types.get(meeting));
+                }
             }
             GroupSpellings.keepRepeatsEqual(node, text);
             FaultyForms.keepNames(node, text, duckDb);

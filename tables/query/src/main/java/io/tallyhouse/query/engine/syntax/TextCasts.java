@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.syntax;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -14,13 +15,21 @@ public enum TextCasts {
     EXPONENT(
             "(^|[^0-9A-Za-z])0*[.]0+[1-9][0-9]*[eE][+]?0*[1-9]",
             "a decimal such as 0.00123e3; cast the text to DOUBLE first"),
-    ZONE(
-            ":[0-9.]+ UTC[+-][0-9]{1,2}:?[1-5][05]",
-            "a zone such as UTC+05:30 that is cast implicitly, or inside a list or struct; write +05:30"),
-    /** DuckDB takes AM and PM for zones, which a plain timestamp ignores. These are the hours that they would change. */
+    /** DuckDB takes a first number of two digits for the year, and a BC behind the time for a zone. */
+    DAY(Patterns.DAY, "a date with a short year or a final BC; read it with strptime, or write it as 2027-03-04 or 0044-03-15 (BC)"),
+    /** It takes AM and PM for zones too, which a plain timestamp ignores. These are the hours that they would change. */
     HALF_DAY(
-            "(?i)[0-9][ T]+(?:(?:0?[1-9]|1[01]):[0-9:.]+ *P|12:[0-9:.]+ *A)[.]?M",
-            "a timestamp with AM or PM; read it with strptime, or write hours up to 23");
+            Patterns.DAY + "|(?i:[0-9][ T]+(?:(?:0?[1-9]|1[01]):[0-9:.]+ *P|12:[0-9:.]+ *A)[.]?M)",
+            "a timestamp with AM or PM, a short year or a final BC; read it with strptime, or write it as 2027-03-04 22:00:00"),
+    ZONE(
+            Patterns.DAY + "|:[0-9.]+ +(?:UTC[+-][0-9]{1,2}:?[1-5][05]|" + ZoneNames.MISREAD + "\\b)",
+            "a time with a short year, or here with a zone such as BST or UTC+05:30; write +05:30 or Europe/London, and the year first");
+
+    private static final class Patterns {
+        /** Its first part keeps a match from beginning inside another date or time. */
+        static final String DAY =
+                "(?:^|[^0-9:.+ /\\\\-]|[^0-9]:)\\s*-?[0-9]{1,2}[-/\\\\ ]+[0-9]{1,2}[-/\\\\ ]+[0-9]{1,2}(?:[^0-9]|$)|[0-9] +(?i:B[.]?C)\\b";
+    }
 
     /** Moves the zeros that begin a fraction into its exponent. */
     private static final String PLAIN = """
@@ -38,17 +47,18 @@ public enum TextCasts {
             EXPONENT.macro("""
             WHEN typeof(value) = 'VARCHAR' AND value::VARCHAR ILIKE '%.0%e%' THEN cast_to_type(
                 list_transform([value::VARCHAR], lambda tallyhouse_each: tallyhouse_plain(tallyhouse_each))[1], coalesce(value, ''))"""),
+            DAY.macro(""),
             HALF_DAY.macro(""),
             ZONE.once(),
+            DAY.once(),
             HALF_DAY.once(),
+            ZONE.ofDocument(),
+            DAY.ofDocument(),
             HALF_DAY.ofDocument(),
             EXPONENT.once());
 
-    private static final Pattern PLAIN_TIME = Pattern.compile("(?i)time(stamp)?(_[a-z]+| without time zone)?|datetime");
-
-    /** Such a type in the structure that from_json is given, where it is neither a key nor a field's name. */
-    private static final Pattern TIME_IN_STRUCTURE =
-            Pattern.compile("\\b(?:" + PLAIN_TIME + ")(\\(\\d\\))?(?=(\\[\\d*])*\\s*([,)]|\"(?!\\s*:)))");
+    private static final Pattern SUBQUERY = Pattern.compile("(?i)\\b(SELECT|FROM)\\b");
+ private static final Pattern PLAIN_TIME = Pattern.compile("(?i)time(stamp)?(_[a-z]+| without time zone)?|datetime");
 
     private final Pattern pattern;
     private final String advice;
@@ -70,6 +80,24 @@ public enum TextCasts {
                         body.apply("system.main.regexp_matches(value::VARCHAR, '%s')".formatted(pattern)),
                         body.apply(count.formatted("value", pattern) + " > "
                                 + count.formatted("cast_to_type(value, target)", pattern)));
+    }
+
+    /** The same text, unless it would be misread. Then it is one that no cast takes, and that says why. */
+    String spoilt(String text) {
+        return "regexp_replace(%s, '(?s)^.*(?:%s)', 'DuckDB misreads %s: \\0')".formatted(text, pattern, advice);
+    }
+
+    /** The check for a cast to a type of this name, which is not nested. */
+    static Optional<TextCasts> ofTime(String type) {
+        if (ZoneMinutes.ZONED_TYPE.matcher(type).matches()) {
+            return Optional.of(ZONE);
+        }
+        return isPlainTime(type) ? Optional.of(HALF_DAY) : Optional.of(DAY).filter(_ -> type.equalsIgnoreCase("DATE"));
+    }
+
+    /** The checks for a cast to a type that has parts of these names. */
+    public static List<TextCasts> ofTimes(List<String> types) {
+        return types.stream().flatMap(type -> ofTime(type).stream()).distinct().toList();
     }
 
     /** A macro repeats its value, so nested ones grow exponentially. This one does not, but DuckDB cannot fold it away. */
@@ -105,21 +133,47 @@ public enum TextCasts {
             return ZoneMinutes.mended(value);
         }
         boolean keepsText = TypeUtil.find(type, Types.StringType.get()::equals) != null;
-        return checked(
-                value,
-                keepsText ? "((%s), NULL::" + SqlTypes.name(type).replace("%", "%%") + ")" : "((%s))",
-                TypeUtil.find(type, Types.DecimalType.class::isInstance) != null,
-                TypeUtil.find(type, Types.TimestampType.withZone()::equals) != null,
-                TypeUtil.find(type, List.of(Types.TimestampType.withoutZone(), Types.TimeType.get())::contains)
-                        != null);
+        List<TextCasts> checks = Stream.of(values())
+                .filter(check -> TypeUtil.find(type, check::guards) != null)
+                .toList();
+        return checked(value, checks, Optional.of("NULL::" + SqlTypes.name(type)).filter(_ -> keepsText), !SUBQUERY.matcher(given).find());
     }
 
-    /** @param call what follows the macro's name, with a place for the value */
-    private static String checked(
-            String value, String call, boolean toDecimal, boolean toInstants, boolean toTimestamps) {
-        String number = toDecimal ? "tallyhouse_no_" + EXPONENT + call.formatted(value) : value;
-        String instant = toInstants ? "tallyhouse_no_" + ZONE + call.formatted(number) : number;
-        return toTimestamps ? "tallyhouse_no_" + HALF_DAY + call.formatted(instant) : instant;
+    private boolean guards(Type stored) {
+        return switch (this) {
+            case EXPONENT -> stored instanceof Types.DecimalType;
+            case DAY -> stored instanceof Types.DateType;
+            case HALF_DAY -> stored.equals(Types.TimestampType.withoutZone()) || stored instanceof Types.TimeType;
+            case ZONE -> stored.equals(Types.TimestampType.withZone());
+        };
+    }
+
+    /**
+     * @param target a value of the cast's type, if that keeps some texts as they are
+     * @param isCheap whether the value can be repeated
+     */
+    static String checked(String value, List<TextCasts> checks, Optional<String> target, boolean isCheap) {
+        String checked = value;
+        for (TextCasts check : checks) {
+            checked = target.isPresent()
+                    ? "tallyhouse_no_%s((%s), %s)".formatted(check, checked, target.get())
+                    : "tallyhouse_no_%s%s((%s))".formatted(check, isCheap ? "" : "_once", checked);
+        }
+        return checked;
+    }
+
+    /** Puts checks around the operand of a written cast. */
+    static void guard(JsonNode cast, List<TextCasts> checks, Respelling text) {
+        JsonNode value = cast.path("child");
+        String operand = text.operand(value);
+        Optional<String> target = Optional.empty();
+        if (!cast.path("try_cast").asBoolean()
+                && cast.path("type_expr").findValuesAsText("type_name").stream()
+                        .anyMatch(type -> type.matches("(?i)varchar|text"))) {
+            text.replace(value, "NULL");
+            target = Optional.of(text.operand(cast));
+        }
+        text.replace(value, checked(operand, checks, target, suffixFor(value).isEmpty()));
     }
 
     public static boolean mayBeMisread(String text) {
@@ -134,50 +188,19 @@ public enum TextCasts {
         return planned.toString().contains(advice);
     }
 
+    boolean misreads(String constant) {
+        return pattern.matcher(constant).find();
+    }
+
     public void refuse(String constant) {
-        RefusedForms.refuseIf(pattern.matcher(constant).find(), advice);
+        RefusedForms.refuseIf(misreads(constant), advice);
     }
 
-    /** A lone constant is judged in the plan, which also has the implicit casts. */
+    /** Guards a cast to decimals. A lone constant is judged in the plan, which also has the implicit casts. */
     static void respell(JsonNode cast, Respelling text) {
-        List<String> types = cast.path("type_expr").findValuesAsText("type_name");
-        boolean toDecimal = types.stream().anyMatch("DECIMAL"::equalsIgnoreCase);
-        boolean toInstants = types.size() > 1 && types.stream().anyMatch(ZoneMinutes.ZONED_TYPE.asMatchPredicate());
-        boolean toTimestamps = types.stream().anyMatch(TextCasts::isPlainTime);
-        JsonNode value = cast.path("child");
-        if ((toDecimal || toInstants || toTimestamps) && mayHoldSuchText(value)) {
-            String operand = text.operand(value);
-            String call = suffixFor(value) + "((%s))";
-            if (!cast.path("try_cast").asBoolean()
-                    && types.stream().anyMatch(type -> type.matches("(?i)varchar|text"))) {
-                text.replace(value, "NULL");
-                call = "((%s), " + text.operand(cast).replace("%", "%%") + ")";
-            }
-            text.replace(value, checked(operand, call, toDecimal, toInstants, toTimestamps));
-        }
-    }
-
-    /** Guards the calls that cast their first argument to what their second describes. */
-    static void respellCall(JsonNode call, Respelling text) {
-        List<JsonNode> arguments = SyntaxTree.arguments(call);
-        if (arguments.size() != 2) {
-            return;
-        }
-        JsonNode value = arguments.getFirst();
-        String structure =
-                SyntaxTree.withoutCasts(arguments.getLast()).at("/literal/text").asText();
-        if (SyntaxTree.function(call).matches("(from_json|json_transform)(_strict)?")
-                && TIME_IN_STRUCTURE.matcher(structure).find()) {
-            String asText = TIME_IN_STRUCTURE.matcher(structure).replaceAll("VARCHAR");
-            text.replace(
-                    value,
-                    "tallyhouse_no_%s_in(%s, %s, %s)"
-                            .formatted(HALF_DAY, text.operand(value), Sql.string(structure), Sql.string(asText)));
-        } else if (SyntaxTree.function(call).equals("cast_to_type") && mayHoldSuchText(value)) {
-            text.replace(
-                    value,
-                    "tallyhouse_no_%s(%s, %s)"
-                            .formatted(HALF_DAY, text.operand(value), text.operand(arguments.getLast())));
+        if (cast.path("type_expr").findValuesAsText("type_name").stream().anyMatch("DECIMAL"::equalsIgnoreCase)
+                && mayHoldSuchText(cast.path("child"))) {
+            guard(cast, List.of(EXPONENT), text);
         }
     }
 

@@ -10,19 +10,24 @@ import java.util.stream.Stream;
 public final class ZoneMinutes {
     private static final String MENDED = "tallyhouse_zoned";
 
-    /** For a value that is no text, DuckDB folds the first to the value itself. */
-    public static final List<String> MACROS = List.of("""
-            CREATE MACRO %s(value) AS CASE WHEN typeof(value) = 'VARCHAR'
-                THEN cast_to_type(regexp_replace(value::VARCHAR, 'UTC([+-][0-9]{1,2}:?[0-9]{2}\\s*)$', 'GMT\\1'), coalesce(value, ''))
-                ELSE value END""".formatted(MENDED), """
-            CREATE MACRO timezone(value) AS system.main.timezone(value),
-                (zone, value) AS system.main.timezone(%s(zone), value)""".formatted(MENDED));
-
+    private static final String WITH_MINUTES = "regexp_replace(%s, 'UTC([+-][0-9]{1,2}:?[0-9]{2})', 'GMT\\1')";
     private static final Pattern TIME =
             Pattern.compile("\\s*\\d+-\\d+-\\d+[ T][\\d:.]+ UTC[+-]\\d{1,2}:?(?!00)\\d\\d\\s*");
     static final Pattern ZONED_TYPE = Pattern.compile("(?i)timestamptz(_ns)?|timestamp with time zone");
 
     private ZoneMinutes() {}
+
+    /** For a value that is no text, DuckDB folds each to the value itself. They need those of {@link TextCasts}. */
+    public static List<String> macros() {
+        String text = WITH_MINUTES.formatted("value::VARCHAR");
+        return List.of("""
+                CREATE MACRO %s(value) AS CASE WHEN typeof(value) = 'VARCHAR' THEN cast_to_type(%s, coalesce(value, ''))
+                    WHEN typeof(value) SIMILAR TO 'JSON|VARIANT|ENUM.*' THEN tallyhouse_no_%s_once(value) ELSE value END"""
+                        .formatted(MENDED, TextCasts.ZONE.spoilt(ZoneNames.withOffsets(text)), TextCasts.ZONE), """
+                CREATE MACRO timezone(value) AS system.main.timezone(value), (value, instant) AS system.main.timezone(
+                    CASE WHEN typeof(value) = 'VARCHAR' THEN cast_to_type(%s, coalesce(value, '')) ELSE value END, instant)"""
+                        .formatted(ZoneNames.refused(text)));
+    }
 
     /** A value that is about to be cast to TIMESTAMPTZ. */
     public static String mended(String value) {
@@ -38,8 +43,12 @@ public final class ZoneMinutes {
             if (SyntaxTree.strings(SyntaxTree.arguments(node).getLast()).anyMatch(format -> format.contains("%Z"))) {
                 text.replace(
                         input,
-                        "regexp_replace(%s, 'UTC([+-][0-9]{1,2}:?[0-9]{2})', 'GMT\\1')".formatted(text.operand(input)));
-            }
+                        ZoneNames.refused(ZoneNames.withOffsets(WITH_MINUTES.formatted(text.operand(input)))));
+                }
+        } else if (SyntaxTree.function(node).equals("make_timestamptz")
+                && SyntaxTree.arguments(node).size() == 7) {
+            JsonNode zone = SyntaxTree.arguments(node).getLast();
+            text.replace(zone, ZoneNames.refused(WITH_MINUTES.formatted(text.operand(zone))));
         } else if (SyntaxTree.type(node).startsWith("COMPARE_")
                 && Stream.concat(node.valueStream(), node.path("children").valueStream())
                         .anyMatch(ZoneMinutes::isTime)) {
@@ -50,7 +59,7 @@ public final class ZoneMinutes {
 
     private static void respellCast(JsonNode cast, Respelling text) {
         JsonNode value = cast.path("child");
-        if (isTime(value)) {
+        if (TextCasts.ZONE.misreads(value.at("/literal/text").asText())) {
             text.replace(
                     cast,
                     "%s(%s AS %s)"
