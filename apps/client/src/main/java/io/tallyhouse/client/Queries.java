@@ -1,5 +1,6 @@
 package io.tallyhouse.client;
 
+import java.util.UUID;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
@@ -85,6 +86,11 @@ public final class Queries {
         return submit(sql, parameters, false, Duration.ZERO);
     }
 
+    /** @param key a UUIDv7 of the present time, from which {@link io.tallyhouse.model.QueryIds} tells the query's id */
+    public Query submit(String sql, List<?> parameters, UUID key) {
+        return new Query(rest, route, rest.send("POST", route, submission(sql, parameters, false), Resend.WITH_KEY, key));
+    }
+
     /** Submits a statement, and waits until it has finished. */
     public Query run(String sql) {
         Query query = submit(sql, List.of(), false, SHORT_QUERY);
@@ -114,6 +120,11 @@ public final class Queries {
 
     public Query describe(String sql, List<?> parameters) {
         return submit(sql, parameters, true, SHORT_QUERY);
+    }
+
+    /** As {@link Query#cancel}, with no request before it. */
+    public void cancel(String id) {
+        var _ = rest.send("DELETE", route.to(id), null, Resend.REPEATABLE);
     }
 
     public Query byId(String id) {

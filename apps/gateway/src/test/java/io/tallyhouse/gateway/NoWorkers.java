@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway;
 
+import io.tallyhouse.replication.Rows;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.catalog.client.queries.QueryLedgers;
 import io.tallyhouse.catalog.client.queries.QueryService;
@@ -31,7 +32,7 @@ record NoWorkers(QueryLedgers ledgers, AtomicInteger mostAwaitedBytes) implement
     }
 
     @Override
-    public boolean onlyRemoves(String sql) {
+    public boolean servesRemoving(String sql) {
         return false;
     }
 

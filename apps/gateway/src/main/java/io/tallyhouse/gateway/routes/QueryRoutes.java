@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway.routes;
 
+import java.util.UUID;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -10,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -37,7 +39,9 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.QueryIds;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.Privilege;
@@ -61,7 +65,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private static final String OF_TENANT = "/admin/v1/tenants/{tenant}/queries";
     private static final String ONE = "/{query-id}";
     private static final Pattern UUID_FORM = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
-    private static final String ARROW = "application/vnd.apache.arrow.stream";
+    private static final Range<Long> KEY_AGES_MS = Range.closed(-5_000L, 60_000L);
+ private static final String ARROW = "application/vnd.apache.arrow.stream";
     private static final int MAX_SQL_BYTES = 256 << 10;
     private static final int MAX_TRANSACTION_CHARS = 128 << 10;
     private static final int MAX_NAMESPACE_CHARS = 1024;
@@ -150,8 +155,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
             return Response.of(200, ARROW, rows.get());
         }
         TenantAccount tenant = request.tenant();
-        String uuid = QuerySubmitters.newQueryId(backend.clock().millis()).toString();
         Optional<RequestKey> ending = queries.endingKey(job, request.client().credential());
+        String uuid = newId(request, job, ending.isPresent()).toString();
         RequestKey ownKey = request.requestKey()
                 .orElseGet(() -> RequestKey.newBuilder().setKey(uuid).build());
         QueryCommand.Submit.Builder submit = QueryCommand.Submit.newBuilder()
@@ -163,7 +168,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 .setKey(ending.orElse(ownKey))
                 .setPool(pool(tenant))
                 .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES));
-        if (spentQuota(tenant) > 0 && !queries.onlyRemoves(job.getSql())) {
+        if (spentQuota(tenant) > 0 && !job.getDescribeOnly() && !queries.servesRemoving(job.getSql())) {
             submit.setSpentQuotaCpuSeconds(spentQuota(tenant));
         }
         QueryRecord submitted = ending.isPresent() ? submitEnding(submit, ownKey) : queries.submit(submit);
@@ -173,6 +178,17 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
             throw Failure.FORBIDDEN.because("another credential has used this request key");
         }
         return awaited(request, submitted);
+    }
+
+    /** An id carries its query's time, so only a key whose date is about right can give it. */
+    private UUID newId(Request request, Job job, boolean isEnding) {
+        long nowMs = backend.clock().millis();
+        return request.requestKey()
+                .map(RequestKey::getKey)
+                .filter(key -> UUID_FORM.matcher(key).matches()
+                        && KEY_AGES_MS.contains(nowMs - KeyLifetimes.timeMs(key)))
+                .map(key -> QueryIds.of(UUID.fromString(key), job.getTransaction(), isEnding ? job.getSql() : ""))
+                .orElseGet(() -> QuerySubmitters.newQueryId(nowMs));
     }
 
     /** The ledger calls a request invalid if another has used its key. The latecomer then fails as any query does. */

@@ -84,7 +84,7 @@ record WorkerStatements(
         if (transaction.isOpen()) {
             settings.noteQuery();
         }
-        return queries().inTransaction(token).submit(ParameterValues.fitted(sql, parameters), parameters);
+        return NamedSubmissions.submit(queries(), token, ParameterValues.fitted(sql, parameters), parameters);
     }
 
     /** Returns how many rows it changed. */
@@ -173,7 +173,7 @@ record WorkerStatements(
 
     /** Lands the transaction's writes as one commit. As a query, that happens once even if its worker dies. */
     void commit() {
-        await(queries().inTransaction(transaction.token()).submit("COMMIT"));
+        await(NamedSubmissions.submit(queries(), transaction.token(), "COMMIT", List.of()));
     }
 
     /** A null for text would make {@code SELECT $1} a number. Empty text does not, but a LIMIT refuses it. */

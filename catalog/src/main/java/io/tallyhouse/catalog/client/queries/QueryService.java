@@ -38,8 +38,8 @@ public interface QueryService {
     /** False for a write, and for a statement that is too long to tell cheaply. */
     boolean surelyOnlyReads(String sql);
 
-    /** Whether it deletes, drops or ends a transaction, which no quota may prevent. */
-    boolean onlyRemoves(String sql);
+    /** Whether it deletes, drops, ends a transaction or is a driver's greeting, which no quota may prevent. */
+    boolean servesRemoving(String sql);
 
     /** If the job is a COMMIT or a ROLLBACK, the key that all this sender's attempts to end its transaction share. */
     Optional<RequestKey> endingKey(Job job, String credential);

@@ -35,7 +35,7 @@ record DirectReads(Workshop workshop, DirectReadLog log, BooleanSupplier accepti
                     .accept(
                             client.tenant(),
                             Amounts.newBuilder()
-                                    .setQueries(1)
+                                    .setQueries(job.getDescribeOnly() ? 0 : 1)
                                     .setCpuMs(found.cpu().toMillis())
                                     .setBytesRead(found.bytesRead())
                                     .build());

@@ -144,8 +144,8 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     }
 
     @Override
-    public boolean onlyRemoves(String sql) {
-        return read(sql, Statements::onlyRemoves);
+    public boolean servesRemoving(String sql) {
+        return read(sql, Statements::servesRemoving);
     }
 
     @Override

@@ -17,14 +17,15 @@ final class QueryCost {
     private long inProcessMs;
     private long totalMs;
 
-    QueryCost(Query query, Workshop workshop) {
+    /** @param isRun false for a statement that is only described, as drivers have it before they run it */
+ QueryCost(Query query, boolean isRun, Workshop workshop) {
         this.query = query;
         this.workshop = workshop;
         this.tenant = new TenantAccount(
                 query.getId().getTenant(),
                 query.getSubmitter().getTenantName(),
                 query.getSubmitter().getHomeShard());
-        if (query.getAttempt() == 1) {
+        if (isRun && query.getAttempt() == 1) {
             workshop.meter().accept(tenant, Amounts.newBuilder().setQueries(1).build());
         }
     }

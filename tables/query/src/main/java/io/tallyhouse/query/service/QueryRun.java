@@ -90,7 +90,7 @@ final class QueryRun {
         this.query = claimed.getQuery();
         this.job = claimed.getJob();
         this.workshop = workshop;
-        this.cost = new QueryCost(query, workshop);
+        this.cost = new QueryCost(query, !job.getDescribeOnly(), workshop);
         this.committing = query.getCommitting();
         this.checkpoint = job.getCheckpoint();
         this.saves = job.getSaves();

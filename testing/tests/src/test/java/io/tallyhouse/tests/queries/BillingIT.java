@@ -142,6 +142,8 @@ class BillingIT {
         assertThat(running.status().hasEnded()).isFalse();
         await().atMost(TestCluster.PATIENCE).until(() -> running.status().cpuSeconds() >= 1);
         running.cancel();
+        sql.queries().run("select pg_catalog.version()");
+        sql.queries().describe("FROM t").await();
         sql.queries().run("DELETE FROM t WHERE id = 1");
         assertThat(Clicks.readIds(table)).containsExactly(2L);
         table.append(Clicks.rows(3));
@@ -168,5 +170,15 @@ class BillingIT {
                 .isInstanceOfSatisfying(
                         RequestException.class,
                         refusal -> assertThat(refusal.failure()).isEqualTo(Failure.FORBIDDEN));
+    }
+
+    @Test
+    void aStatementThatIsDescribedFirstIsBilledOnce() {
+        table.append(Clicks.rows(1));
+        sql.queries().describe("FROM t").await();
+        sql.queries().run("FROM t");
+
+        // The bytes are reported after the count.
+        assertThat(awaitInvoice(line -> line.bytesRead() > 0).queries()).isEqualTo(1);
     }
 }

@@ -1,5 +1,7 @@
 package io.tallyhouse.tests.queries;
 
+import java.util.UUID;
+import org.apache.iceberg.util.UUIDUtil;
 import static io.tallyhouse.tests.queries.JdbcRows.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +11,7 @@ import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.QueryIds;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -487,5 +490,13 @@ class PostgresPortIT {
 
     static URI url(TestCluster cluster) throws IOException {
         return ClusterFile.read(cluster.directory()).nodes().getFirst().postgresUrl();
+    }
+
+    @Test
+    void aQuerysIdFollowsFromItsRequestKey() {
+        UUID key = UUIDUtil.generateUuidV7();
+
+        assertThat(sql.queries().submit("SELECT 1", List.of(), key).id())
+                .isEqualTo(QueryIds.of(key, "", "").toString());
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.statement;
 
+import java.util.regex.Pattern;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.syntax.References;
@@ -20,6 +21,11 @@ public final class Statements {
     private static final String[] OTHER_WRITES = {
         "CREATE", "DROP", "UNDROP", "ALTER", "TRUNCATE", "COMMENT ON", "COMMIT", "ROLLBACK", StagedInsert.VERB
     };
+
+    /** What SQLAlchemy and psycopg ask as they connect. */
+    private static final Pattern GREETING = Pattern.compile(
+            "(?i)SELECT (pg_catalog\\.)?(version|current_schema)\\(\\)|SELECT\\s+typname AS name, oid, typarray AS array_oid,"
+                    + "\\s+oid::regtype::text AS regtype, typdelim AS delimiter\\s+"\n + "FROM pg_type t\\s+WHERE t\\.oid = to_regtype\\(\\s*\\('\\w{1,63}'\\)\\s*\\)\\s+ORDER BY t\\.oid\\s*");
 
     private Statements() {}
 
@@ -72,9 +78,9 @@ public final class Statements {
                 && !writes(tokens);
     }
 
-    public static boolean onlyRemoves(String sql) {
+    public static boolean servesRemoving(String sql) {
         if (onlyReads(sql)) {
-            return false;
+            return GREETING.matcher(sql).matches();
         }
         SqlTokens tokens = SqlTokens.of(sql);
         return writes(tokens) && tokens.peek("DELETE FROM", "TRUNCATE", "DROP", "COMMIT", "ROLLBACK");
