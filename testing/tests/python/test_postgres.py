@@ -564,6 +564,7 @@ def test_a_copy_lands_whole_or_not_at_all(url: str, tenant: Tenant) -> None:
             (several_files + b"x\ty\n", "", "Could not convert"),
             (b"1\ta\n2\n" + several_files, "", "1 of its 2 values, at row 2"),
             (b"1\ta\tb\n", "", "more than 2 values"),
+            (b"1,a\r2,b\n", "CSV", "lines end in two ways"),
             (b"\\N\ta\n", "", "(?i)null|required"),
             (b"1\t\xff\n", "", "UTF-8"),
             (b"1\ta\n\\.\n2\tb\n", "", "after its end"),
@@ -817,3 +818,13 @@ def test_a_table_gets_its_rows_back_if_its_replacement_fails(url: str) -> None:
         with pytest.raises(psycopg.errors.InvalidTransactionState, match="stay$"):
             db.rollback()
     assert psql(url, "SELECT n FROM t") == ["8"]
+
+
+def test_a_rollback_to_a_savepoint_closes_the_cursors_that_came_after_it(url: str) -> None:
+    psql(url, "CREATE TABLE t (n INT)")
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("""BEGIN; DECLARE early CURSOR WITH HOLD FOR SELECT 7; SAVEPOINT s; INSERT INTO t VALUES (1);
+            DECLARE late CURSOR WITH HOLD FOR FROM t; ROLLBACK TO s; COMMIT""")
+        assert db.execute("FETCH early").fetchall() == [(7,)]
+        with pytest.raises(psycopg.errors.InvalidCursorName):
+            db.execute("FETCH late")

@@ -31,6 +31,7 @@ final class TextRows implements CopyFormat {
     private int length;
     private int rowBytes;
     private boolean wasQuoted;
+ private int lineEnd = -1;
 
     TextRows(boolean isCsv, Map<String, String> options) {
         this.isCsv = isCsv;
@@ -141,8 +142,9 @@ final class TextRows implements CopyFormat {
         for (int next = in.read(); next != delimiter; next = in.read()) {
             if (next < 0 || isBreak(next)) {
                 if (next == '\r' && in.peek() == '\n') {
-                    in.read();
+                    next = in.read();
                 }
+                requireUsualEnd(next);
                 return false;
             }
             if (next == quote) {
@@ -155,6 +157,15 @@ final class TextRows implements CopyFormat {
             }
         }
         return true;
+    }
+
+    /** A stray carriage return would cut a value into two rows. */
+    private void requireUsualEnd(int end) {
+        if (end >= 0 && lineEnd >= 0 && end != lineEnd) {
+            throw SqlState.BAD_COPY_FILE_FORMAT.because(
+                    "lines end in two ways; quote or escape a carriage return that is part of a value");
+        }
+        lineEnd = end;
     }
 
     private void readQuoted(CopyInput in) throws IOException, InterruptedException {

@@ -25,7 +25,10 @@ final class Portal {
     /** It outlasts its transaction, if that commits. */
     boolean isHeld;
 
-    private boolean isCommitted;
+    /** Of a declared cursor, how many savepoints its connection had made by then. */
+ long savepointsBefore;
+
+ private boolean isCommitted;
 
     Portal(PreparedQuery prepared, List<Object> parameters, FormatCodes formats) {
         this.prepared = prepared;

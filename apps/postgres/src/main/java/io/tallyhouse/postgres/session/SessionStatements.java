@@ -59,7 +59,9 @@ record SessionStatements(PgSession session, SqlTokens tokens) {
             case "RELEASE" -> transaction.release(savepoint());
             default -> {
                 if (tokens.accept("TO")) {
-                    transaction.rollBackTo(savepoint());
+                    long number = transaction.rollBackTo(savepoint());
+                    // They may show rows that have been undone.
+                    session.portals().closeAll(cursor -> cursor.savepointsBefore >= number);
                 } else {
                     tokens.expectEnd();
                     transaction.rollBack();
@@ -142,6 +144,7 @@ record SessionStatements(PgSession session, SqlTokens tokens) {
             throw failed;
         }
         cursor.isHeld = isHeld;
+ cursor.savepointsBefore = session.transaction().savepointsMade();
         return "DECLARE CURSOR";
     }
 

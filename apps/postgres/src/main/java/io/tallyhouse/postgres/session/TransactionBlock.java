@@ -26,7 +26,8 @@ import java.util.function.LongSupplier;
 final class TransactionBlock {
     private record Mark(
             String name,
-            int committedWrites,
+ long number,
+ int committedWrites,
             Optional<WrittenTable> heldWrites,
             SessionSettings.Saved settings,
             PortMemory.Reservation reservation) {}
@@ -47,7 +48,9 @@ final class TransactionBlock {
     /** They cannot be undone. Outside a block, they are those of one script or pipeline, which PostgreSQL would undo together too. */
     private int committedWrites;
 
-    /** The message of the first error in the block. */
+    private long savepointsMade;
+
+ /** The message of the first error in the block. */
     private Optional<String> failure = Optional.empty();
 
     TransactionBlock(
@@ -100,7 +103,7 @@ final class TransactionBlock {
     void begin() {
         if (!isOpen()) {
             settings.beginTransaction();
-            marks.add(new Mark("", 0, Optional.empty(), settings.save(), memory.apply(0)));
+            marks.add(new Mark("", 0, 0, Optional.empty(), settings.save(), memory.apply(0)));
         }
     }
 
@@ -148,19 +151,26 @@ final class TransactionBlock {
         requireOpen("a savepoint");
         SessionSettings.Saved saved = settings.save();
         long bytes = SAVEPOINT_BYTES + 2L * (name.length() + saved.toString().length());
-        marks.add(new Mark(name, committedWrites, handle.writes(), saved, memory.apply(bytes)));
+        marks.add(new Mark(name, ++savepointsMade, committedWrites, handle.writes(), saved, memory.apply(bytes)));
     }
 
     void release(String savepoint) {
         forgetMarksFrom(indexOf(savepoint));
     }
 
-    void rollBackTo(String savepoint) {
+    /** It only grows, so it tells which savepoints came before something. */
+    long savepointsMade() {
+        return savepointsMade;
+    }
+
+    /** Returns how many savepoints had been made, with that one. */
+    long rollBackTo(String savepoint) {
         forgetMarksFrom(indexOf(savepoint) + 1);
         requireNoneToUndo(committedWrites - marks.getLast().committedWrites(), "");
         handle.rollBackTo(marks.getLast().heldWrites());
         settings.restore(marks.getLast().settings());
         failure = Optional.empty();
+        return marks.getLast().number();
     }
 
     /** @param submit takes the token to send with this write, which commits by itself */
@@ -173,7 +183,7 @@ final class TransactionBlock {
         if (isOpen()) {
             return writes.getAsLong();
         }
-        marks.add(new Mark("", 0, Optional.empty(), settings.save(), memory.apply(0)));
+        marks.add(new Mark("", 0, 0, Optional.empty(), settings.save(), memory.apply(0)));
         try {
             long rows = writes.getAsLong();
             land.run();
