@@ -14,10 +14,14 @@ Each field that a query takes from a struct has the struct's whole type twice in
 - The optimizer folds casts into constants of `BIGNUM`, `BIT` and `GEOMETRY`, some of which have no form in JSON. The guards then read the plan as it is bound.
   That is refused if it has arithmetic on zoned times or floats, whose faults show only in folded constants.
 
+**What the refusal showed.** An `UPDATE` of 3,000 columns and a `MERGE` of 1,000 had run unguarded too, and were now refused. The guards of our own casts, one for each column, had filled their plans.
+An unchanged value is no longer cast, and neither is a wide `MERGE`'s value that is a column of its source with the right type.
+A plan with a NaN constant had never been read either, since DuckDB spells it `NAN`.
+
 **Options that we left.** Refusing every statement without an optimized plan would have refused `HAVING count(*)::BIGNUM > 1::BIGNUM`, which a test requires.
 Dropping the types under `struct_extract` would make the tree smaller still, but each guard would have to be checked for reading them.
 
 **Cost.** A statement that compares or computes, and whose plan is over 16 MiB even so, is now refused. So is one with a bare integer of over 39 digits.
 DuckDB still builds the whole text, so a spread struct of some thousand fields needs much of `sql.memory-bytes`. A plan within 16 MiB is sent as before.
 
-**Tests.** `SqlGuardsIT#guardsHoldBesideAWideStruct` and `#aStatementIsRefusedIfItsGuardsCannotReadItsPlan`.
+**Tests.** `SqlGuardsIT#guardsHoldBesideAWideStruct`, `#aWideTablesEditsHavePlansThatCanBeChecked` and `#aStatementIsRefusedIfItsGuardsCannotReadItsPlan`.

@@ -17,7 +17,7 @@ but such a driver then refuses a number. So a type must be right, or else be tex
 3. Only a mark that is compared as it is, or that counts rows, gets a type. DuckDB would also make an integer of the factor in `quantity * $1`, and the driver would cut 0.5 to 0.
 4. A parameter has the type of its first place. If another place disagrees, it is text.
 
-**What failed.** `day < $1 + INTERVAL '7 days'` binds neither with a string nor with NULL. If the first plan fails, each compared value that is computed from a mark becomes NULL as a whole.
+**What failed.** `day < $1 + INTERVAL '7 days'` binds neither with a string nor with NULL. If the first plan fails, each compared value that is computed from a mark becomes NULL as a whole, and so does a mark that is a function's argument, such as the unit of `date_trunc`.
 We do not put NULL anywhere else, since a subquery's column that is a bare NULL is an integer, and would pass that type on.
 
 A worker of the former release refuses the question, so during a rolling upgrade a compared parameter can be told `text`. No level guards it, since that would make it so until the upgrade is finalized.

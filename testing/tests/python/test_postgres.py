@@ -739,6 +739,7 @@ def test_a_parameter_has_the_type_of_what_it_meets_in_the_bound_statement(url: s
         timestamp      | FROM u WHERE EXISTS (FROM o WHERE made > $1)
         float8 float8  | FROM u WHERE $1 IN (SELECT n FROM o) OR n IN ($2, 0.5::FLOAT8)
         text timestamp | FROM o WHERE date_trunc($1, made) > $2
+        text text int4 | SELECT date_trunc($1, made), round(n, $2) FROM o WHERE id = $3
         date           | FROM u WHERE made >= $1 AND made < $1 + INTERVAL '7 days'
         timestamp      | DELETE FROM u WHERE id IN (SELECT o.id FROM u, o WHERE o.made > $1)
         float8         | DELETE FROM u AS o USING o AS u WHERE u.n > $1
@@ -759,7 +760,9 @@ def test_a_parameter_has_the_type_of_what_it_meets_in_the_bound_statement(url: s
 def test_a_parameter_keeps_its_told_type_in_its_other_places(url: str, binary: bool) -> None:
     with psycopg.connect(url, autocommit=True) as db:
         db.execute(r"CREATE TABLE t AS SELECT 9 AS n, DATE '2000-01-03' AS day, '\x6869'::bytea AS raw")
-        query = "SELECT CASE WHEN n > $1 THEN $1 END FROM t WHERE day >= $2 AND day < $2 + INTERVAL '7 days' AND raw = $3"
+        query = (
+            "SELECT CASE WHEN n > $1 THEN $1 END FROM t WHERE day >= $2 AND day < $2 + INTERVAL '7 days' AND raw = $3"
+        )
         assert told_types(db, query) == "int4 date bytea"
         values = [(4).to_bytes(4), (1).to_bytes(4), b"hi"] if binary else [b"4", b"2000-01-02", rb"\x6869"]
         found = db.pgconn.exec_prepared(b"", values, [int(binary)] * 3)
@@ -771,9 +774,13 @@ def test_a_parameter_keeps_its_told_type_in_its_other_places(url: str, binary: b
     [
         ("", "ALTER TABLE t ADD c TEXT", [("a", "b")]),
         ("", "CREATE OR REPLACE TABLE t (b TEXT, a TEXT)", [("a", "b")]),
-        ("(a, b)", "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b", [("b", "a")]),
+        (
+            "(a, b)",
+            "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b",
+            [("b", "a")],
+        ),
         ("", "ALTER TABLE t DROP a; ALTER TABLE t ADD a TEXT", []),
-        ("(a, b)", "DROP TABLE t; CREATE TABLE t (b TEXT, a TEXT)", []),
+        ("(a, b)", "ALTER TABLE t RENAME TO u; CREATE TABLE t (b TEXT, a TEXT)", []),
     ],
 )
 def test_a_copy_fills_the_columns_that_it_began_with(url: str, columns: str, change: str, right: list[object]) -> None:

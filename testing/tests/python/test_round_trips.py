@@ -81,7 +81,7 @@ def test_copy_rounds_no_integer(tenant: Tenant) -> None:
 
 
 def test_a_batch_stores_what_single_inserts_do(tenant: Tenant) -> None:
-    numbers = [Float4(19.99), 0.1, Decimal("2.50"), 7, "1e1"]
+    numbers = [Float4(19.99), 0.1, Decimal("2.25"), 7, "1e1"]
     times = [dt.date(2027, 1, 5), dt.datetime(2027, 1, 5, 23, tzinfo=dt.UTC), "2027-01-05 10:00:00+02"]
     documents = [Json("42"), Json(42), Json(None), Json({"a": 1})]
     choices: dict[str, list[object]] = {

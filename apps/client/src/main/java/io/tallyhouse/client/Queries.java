@@ -1,6 +1,5 @@
 package io.tallyhouse.client;
 
-import java.util.UUID;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,7 +88,8 @@ public final class Queries {
 
     /** @param key a UUIDv7 of the present time, from which {@link io.tallyhouse.model.QueryIds} tells the query's id */
     public Query submit(String sql, List<?> parameters, UUID key) {
-        return new Query(rest, route, rest.send("POST", route, submission(sql, parameters, false), Resend.WITH_KEY, key));
+        return new Query(
+                rest, route, rest.send("POST", route, submission(sql, parameters, false), Resend.WITH_KEY, key));
     }
 
     /** Submits a statement, and waits until it has finished. */

@@ -1,6 +1,5 @@
 package io.tallyhouse.gateway;
 
-import io.tallyhouse.replication.Rows;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.catalog.client.queries.QueryLedgers;
 import io.tallyhouse.catalog.client.queries.QueryService;
@@ -15,6 +14,7 @@ import io.tallyhouse.catalog.protocol.queries.QueryCommand;
 import io.tallyhouse.catalog.protocol.queries.QueryId;
 import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.replication.Rows;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

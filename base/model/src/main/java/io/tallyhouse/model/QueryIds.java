@@ -14,7 +14,8 @@ public final class QueryIds {
      * @param ending a COMMIT or ROLLBACK, which the ledger knows by another key than its sender's; otherwise empty
      */
     public static UUID of(UUID key, String transaction, String ending) {
-        UUID hash = UUID.nameUUIDFromBytes(String.join("\n", "query", key.toString(), transaction, ending).getBytes(UTF_8));
+        UUID hash = UUID.nameUUIDFromBytes(
+                String.join("\n", "query", key.toString(), transaction, ending).getBytes(UTF_8));
         return new UUID(
                 (key.getMostSignificantBits() & ~0xFFFL) | (hash.getMostSignificantBits() & 0xFFF),
                 hash.getLeastSignificantBits());

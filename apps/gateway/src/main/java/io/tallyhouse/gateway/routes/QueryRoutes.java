@@ -1,6 +1,5 @@
 package io.tallyhouse.gateway.routes;
 
-import java.util.UUID;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -22,6 +21,7 @@ import io.tallyhouse.admission.Work;
 import io.tallyhouse.catalog.client.queries.QueryService;
 import io.tallyhouse.catalog.client.queries.QueryService.Place;
 import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
 import io.tallyhouse.catalog.protocol.LedgerRules;
 import io.tallyhouse.catalog.protocol.QueryStates;
 import io.tallyhouse.catalog.protocol.QuerySubmitters;
@@ -39,7 +39,6 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
-import io.tallyhouse.catalog.protocol.KeyLifetimes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.QueryIds;
 import io.tallyhouse.model.RequestException;
@@ -55,6 +54,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -66,7 +66,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private static final String ONE = "/{query-id}";
     private static final Pattern UUID_FORM = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
     private static final Range<Long> KEY_AGES_MS = Range.closed(-5_000L, 60_000L);
- private static final String ARROW = "application/vnd.apache.arrow.stream";
+    private static final String ARROW = "application/vnd.apache.arrow.stream";
     private static final int MAX_SQL_BYTES = 256 << 10;
     private static final int MAX_TRANSACTION_CHARS = 128 << 10;
     private static final int MAX_NAMESPACE_CHARS = 1024;
@@ -185,8 +185,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         long nowMs = backend.clock().millis();
         return request.requestKey()
                 .map(RequestKey::getKey)
-                .filter(key -> UUID_FORM.matcher(key).matches()
-                        && KEY_AGES_MS.contains(nowMs - KeyLifetimes.timeMs(key)))
+                .filter(key ->
+                        UUID_FORM.matcher(key).matches() && KEY_AGES_MS.contains(nowMs - KeyLifetimes.timeMs(key)))
                 .map(key -> QueryIds.of(UUID.fromString(key), job.getTransaction(), isEnding ? job.getSql() : ""))
                 .orElseGet(() -> QuerySubmitters.newQueryId(nowMs));
     }

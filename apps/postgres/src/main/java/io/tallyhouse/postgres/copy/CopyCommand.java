@@ -1,12 +1,12 @@
 package io.tallyhouse.postgres.copy;
 
-import io.tallyhouse.query.engine.statement.InsertTarget;
-import java.util.Optional;
 import com.google.common.base.Ascii;
 import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.statement.InsertTarget;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A COPY between a table or query and the client.
@@ -19,7 +19,8 @@ public record CopyCommand(Optional<InsertTarget> table, boolean loads, String qu
         tokens.expect("COPY");
         SqlTokens subject = tokens.until("FROM", "TO");
         Optional<InsertTarget> table = subject.peek("(") ? Optional.empty() : Optional.of(InsertTarget.read(subject));
-        String query = table.map(InsertTarget::shape).orElseGet(() -> subject.parenthesized().text());
+        String query = table.map(InsertTarget::shape)
+                .orElseGet(() -> subject.parenthesized().text());
         subject.expectEnd();
         boolean loads = table.isPresent() && tokens.accept("FROM STDIN");
         if (!loads && !tokens.accept("TO STDOUT")) {

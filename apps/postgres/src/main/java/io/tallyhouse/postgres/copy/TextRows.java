@@ -31,7 +31,7 @@ final class TextRows implements CopyFormat {
     private int length;
     private int rowBytes;
     private boolean wasQuoted;
- private int lineEnd = -1;
+    private int lineEnd = -1;
 
     TextRows(boolean isCsv, Map<String, String> options) {
         this.isCsv = isCsv;

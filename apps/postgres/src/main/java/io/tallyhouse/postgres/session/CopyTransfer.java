@@ -98,7 +98,10 @@ record CopyTransfer(PgSession session, PgSocket socket, BackendWriter out) {
                             value.isEmpty()
                                     ? null
                                     : LoadedValues.text(
-                                            columns.get(texts.size()).type(), rows.columns().get(texts.size()), format.isBinary(), value.get()));
+                                            columns.get(texts.size()).type(),
+                                            rows.columns().get(texts.size()),
+                                            format.isBinary(),
+                                            value.get()));
                 }
                 rows.add(texts);
                 number++;

@@ -1,16 +1,16 @@
 package io.tallyhouse.postgres.session;
 
-import io.tallyhouse.client.Queries;
-import java.time.Duration;
-import io.tallyhouse.client.Query;
-import io.tallyhouse.model.RequestException;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.tallyhouse.model.Failure;
-import java.util.UUID;
 import com.google.common.base.Stopwatch;
-import java.util.List;
-import org.apache.iceberg.util.UUIDUtil;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Query;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.QueryIds;
+import io.tallyhouse.model.RequestException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.util.UUIDUtil;
 
 /** Submits a statement so that it can be named and stopped even if the submission gets no answer. */
 final class NamedSubmissions {
@@ -30,7 +30,8 @@ final class NamedSubmissions {
             String id = QueryIds.of(key, token, sql.equals("COMMIT") ? sql : "").toString();
             Thread.startVirtualThread(() -> cancelOnceAnswered(queries, id));
             throw Failure.UNKNOWN.because(
-                    "query %s may have been queued, and may land before it can be cancelled: %s".formatted(id, failed.getMessage()),
+                    "query %s may have been queued, and may land before it can be cancelled: %s"
+                            .formatted(id, failed.getMessage()),
                     failed);
         }
     }

@@ -1,24 +1,25 @@
 package io.tallyhouse.postgres.session;
 
-import java.util.Map;
-import io.tallyhouse.postgres.types.PgType;
-import io.tallyhouse.postgres.types.PgColumn;
-import java.util.function.IntPredicate;
-import java.util.List;
-import io.tallyhouse.query.engine.syntax.ParameterMarks;
-import io.tallyhouse.query.engine.statement.DescribeParameters;
-import io.tallyhouse.model.RequestException;
-import java.util.TreeMap;
-import io.tallyhouse.postgres.types.ParameterValues;
-import java.util.ArrayList;
-import java.util.Set;
 import com.google.common.base.Splitter;
-import io.tallyhouse.query.engine.syntax.Placeholders;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.postgres.types.ParameterValues;
+import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.types.PgScalar;
-import com.google.common.collect.Iterables;
+import io.tallyhouse.postgres.types.PgType;
+import io.tallyhouse.query.engine.statement.DescribeParameters;
+import io.tallyhouse.query.engine.syntax.ParameterMarks;
+import io.tallyhouse.query.engine.syntax.Placeholders;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
 /**
  * Finds the types of parameters that have none, from the bound statement. Drivers such as pgx and asyncpg ask for the types first, and
  * cut each value to its type, so a parameter whose type is not certain stays text. See journal/design/types-of-parameters.md.
@@ -53,9 +54,10 @@ final class ParameterTypes {
         List<Integer> indexes = types.places.indexes();
         List<Object> marks = new ArrayList<>();
         for (int index : indexes) {
-            marks.add(isOpen.test(index) || ParameterValues.isUntyped(stated.get(index))
-                    ? ParameterMarks.of(marks.size())
-                    : ParameterValues.nullOf(stated.get(index)));
+            marks.add(
+                    isOpen.test(index) || ParameterValues.isUntyped(stated.get(index))
+                            ? ParameterMarks.of(marks.size())
+                            : ParameterValues.nullOf(stated.get(index)));
         }
         unlessRefused(() -> types.describe(marks));
         Map<Integer, PgType> first = new HashMap<>();

@@ -1,13 +1,14 @@
 package io.tallyhouse.postgres.session;
 
-import java.util.regex.Pattern;
-import io.tallyhouse.query.engine.syntax.Placeholders;
-import java.util.List;
-import java.util.ArrayList;
 import io.tallyhouse.query.engine.statement.InsertTarget;
-import java.util.Optional;
-import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.statement.Statements;
+import io.tallyhouse.query.engine.syntax.Placeholders;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
 /**
  * Cuts any statement into what can be described: the parameters that it stores as they are, and one query that has its other
  * expressions, each in its own scope. Each place must have a numbered parameter of its own.
@@ -77,7 +78,8 @@ final class ParameterUses {
         String target = readTarget(tokens.until("SET", "USING", "WHERE"));
         SqlTokens assignments = tokens.accept("SET") ? tokens.until("FROM", "WHERE") : SqlTokens.of("");
         boolean hasOthers = tokens.accept("FROM") || tokens.accept("USING");
-        String from = "FROM " + target + (hasOthers ? ", " + tokens.until("WHERE").text() : "");
+        String from =
+                "FROM " + target + (hasOthers ? ", " + tokens.until("WHERE").text() : "");
         readAssignments(assignments, from);
         add(tokens.accept("WHERE") ? tokens.text() : "true", from);
     }
@@ -86,11 +88,13 @@ final class ParameterUses {
         String target = readTarget(tokens.until("USING"));
         tokens.expect("USING");
         String source = tokens.until("ON", "USING").text();
-        String both = "FROM %s JOIN %s %s".formatted(source, target, tokens.until("WHEN").text());
+        String both = "FROM %s JOIN %s %s"
+                .formatted(source, target, tokens.until("WHEN").text());
         add("true", both);
         while (tokens.accept("WHEN")) {
             SqlTokens clause = tokens.until("WHEN");
-            String from = clause.peek("MATCHED") ? both : "FROM " + (clause.peek("NOT MATCHED BY SOURCE") ? target : source);
+            String from =
+                    clause.peek("MATCHED") ? both : "FROM " + (clause.peek("NOT MATCHED BY SOURCE") ? target : source);
             clause.until("AND", "THEN");
             if (clause.accept("AND")) {
                 add(clause.until("THEN").text(), from);
@@ -99,7 +103,9 @@ final class ParameterUses {
                 readAssignments(clause, from);
             } else if (clause.accept("THEN INSERT") && clause.peek("(", "VALUES")) {
                 List<String> columns = clause.peek("(")
-                        ? clause.parenthesized().list().stream().map(SqlTokens::identifier).toList()
+                        ? clause.parenthesized().list().stream()
+                                .map(SqlTokens::identifier)
+                                .toList()
                         : List.of();
                 clause.expect("VALUES");
                 readRow(columns, clause.parenthesized(), from);

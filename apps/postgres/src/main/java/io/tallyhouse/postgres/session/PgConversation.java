@@ -169,9 +169,11 @@ public final class PgConversation implements Runnable {
 
     private PortMemory.Reservation reserve(Tenant tenant, char type, int length) {
         if (length > (type == 'B' ? MAX_BIND_BYTES : MAX_MESSAGE_BYTES)) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a message has at most 2 MiB of SQL, or 16 MiB of parameters");
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because(
+                    "a message has at most 2 MiB of SQL, or 16 MiB of parameters");
         }
         long first = Math.min(length, MAX_MESSAGE_BYTES);
-        return port.memory().reserve(tenant, length <= UNCOUNTED_BYTES ? 0 : GROWTH * first + PLAIN_GROWTH * (length - first));
+        return port.memory()
+                .reserve(tenant, length <= UNCOUNTED_BYTES ? 0 : GROWTH * first + PLAIN_GROWTH * (length - first));
     }
 }

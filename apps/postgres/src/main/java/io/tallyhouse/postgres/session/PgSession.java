@@ -29,7 +29,7 @@ record PgSession(
                 "cursor", SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR, reserve, Portal::close);
         TransactionBlock transaction = new TransactionBlock(
                 new TransactionHandle(tenant),
- new ReplacedTables(tenant, settings),
+                new ReplacedTables(tenant, settings),
                 settings,
                 out,
                 reserve,

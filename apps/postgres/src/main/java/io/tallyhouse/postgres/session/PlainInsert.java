@@ -1,8 +1,8 @@
 package io.tallyhouse.postgres.session;
 
-import io.tallyhouse.query.engine.statement.InsertTarget;
 import com.fasterxml.jackson.databind.node.NullNode;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.statement.InsertTarget;
 import io.tallyhouse.query.engine.syntax.OffsetDays;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.TextCasts;
@@ -41,7 +41,7 @@ record PlainInsert(InsertTarget target, int width, List<Cell> cells) {
 
     private static final Pattern TEXT_TYPE = Pattern.compile("(?i)text|varchar.*|jsonb?");
 
-/** DuckDB keeps a decimal of up to so many digits in a long, as it does such a constant. */
+    /** DuckDB keeps a decimal of up to so many digits in a long, as it does such a constant. */
     private static final int SHORT_DIGITS = 18;
 
     private static final int CELL_BYTES = 128;
@@ -69,7 +69,7 @@ record PlainInsert(InsertTarget target, int width, List<Cell> cells) {
     private static Optional<PlainInsert> read(SqlTokens tokens, List<?> parameters) {
         tokens.expect("INSERT INTO");
         InsertTarget target = InsertTarget.read(tokens);
-tokens.expect("VALUES");
+        tokens.expect("VALUES");
         List<Cell> cells = new ArrayList<>();
         int width = 0;
         do {
@@ -112,7 +112,8 @@ tokens.expect("VALUES");
         return text == null
                 || (!cell.form().contains("unhex")
                         && (TEXT_TYPE.matcher(type).matches()
-                                || (!TextCasts.mayBeMisread(text) && OffsetDays.withMidnight(text).equals(text))));
+                                || (!TextCasts.mayBeMisread(text)
+                                        && OffsetDays.withMidnight(text).equals(text))));
     }
 
     private static Optional<Cell> unquoted(String text) {
@@ -136,7 +137,10 @@ tokens.expect("VALUES");
             case Map<?, ?> typed when typed.get("value") instanceof NullNode -> Optional.of(Cell.NULL);
             case Map<?, ?> typed
             when typed.get("value") instanceof String text && typed.get("type") instanceof String type ->
-                Optional.of(type.equals("BLOB") ? new Cell("unhex(%s)", text) : new Cell(Cell.BARE, text).as(asOnThisPort(type)))
+                Optional.of(
+                                type.equals("BLOB")
+                                        ? new Cell("unhex(%s)", text)
+                                        : new Cell(Cell.BARE, text).as(asOnThisPort(type)))
                         .filter(_ -> !type.startsWith("TIMESTAMP") || !TextCasts.mayBeMisread(text));
             default -> Optional.empty();
         };

@@ -26,9 +26,9 @@ final class Portal {
     boolean isHeld;
 
     /** Of a declared cursor, how many savepoints its connection had made by then. */
- long savepointsBefore;
+    long savepointsBefore;
 
- private boolean isCommitted;
+    private boolean isCommitted;
 
     Portal(PreparedQuery prepared, List<Object> parameters, FormatCodes formats) {
         this.prepared = prepared;

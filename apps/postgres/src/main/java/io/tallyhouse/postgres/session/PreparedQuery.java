@@ -1,8 +1,5 @@
 package io.tallyhouse.postgres.session;
 
-import io.tallyhouse.query.engine.syntax.PostgresConstants;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -14,6 +11,7 @@ import io.tallyhouse.postgres.wire.BackendWriter;
 import io.tallyhouse.postgres.wire.FrontendMessage;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.syntax.Placeholders;
+import io.tallyhouse.query.engine.syntax.PostgresConstants;
 import io.tallyhouse.query.engine.syntax.PostgresTypeNames;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** A parsed statement, with the types of its parameters. */
 final class PreparedQuery {
@@ -156,7 +156,8 @@ final class PreparedQuery {
     private void requireShortArrays(FrontendMessage.Bind bind) {
         long bytes = IntStream.range(0, types.size())
                 .filter(index -> types.get(index).isArray())
-                .mapToLong(index -> bind.values().get(index).map(ByteString::size).orElse(0))
+                .mapToLong(
+                        index -> bind.values().get(index).map(ByteString::size).orElse(0))
                 .sum();
         if (bytes > MAX_ARRAY_BYTES) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a statement's arrays have at most 2 MiB");
@@ -172,8 +173,11 @@ final class PreparedQuery {
         return !told.isArray()
                 && switch (told.scalar()) {
                     case BYTEA -> text.startsWith("\\x");
-                    case INT2, INT4, INT8 -> repeated.get(index) && SHORT_INTEGER.matcher(text).matches();
-                    case NUMERIC -> repeated.get(index) && PostgresConstants.NUMBER.matcher(text).matches();
+                    case INT2, INT4, INT8 ->
+                        repeated.get(index) && SHORT_INTEGER.matcher(text).matches();
+                    case NUMERIC ->
+                        repeated.get(index)
+                                && PostgresConstants.NUMBER.matcher(text).matches();
                     default -> repeated.get(index);
                 };
     }

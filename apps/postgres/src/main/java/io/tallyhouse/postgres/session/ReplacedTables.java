@@ -1,25 +1,26 @@
 package io.tallyhouse.postgres.session;
 
-import io.tallyhouse.client.http.Resend;
-import io.tallyhouse.client.http.RoutePath;
-import java.util.Map;
-import java.util.UUID;
-import io.tallyhouse.query.engine.statement.InsertTarget;
-import java.util.List;
-import org.apache.iceberg.catalog.TableIdentifier;
-import org.slf4j.LoggerFactory;
-import io.tallyhouse.query.engine.syntax.SqlTokens;
-import org.slf4j.Logger;
-import io.tallyhouse.query.engine.syntax.SettingChange;
-import io.tallyhouse.model.RequestException;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
-import java.util.ArrayList;
-import java.util.Optional;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.RoutePath;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.statement.InsertTarget;
+import io.tallyhouse.query.engine.syntax.SettingChange;
 import io.tallyhouse.query.engine.syntax.Sql;
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Gives a table its rows back if a transaction dropped it, made it anew, and then ended before it had filled it, as pandas'
  * {@code to_sql} does when an INSERT fails. DDL commits at once, so only UNDROP can do that.
@@ -55,7 +56,9 @@ final class ReplacedTables {
         InsertTarget target = new InsertTarget(tokens.upTo(name).text(), List.of());
         Optional<Table> before = find(target);
         tokens.until("PURGE");
-        boolean isKept = drops && tokens.isEmpty() && before.filter(table -> table.head().totalRecords() > 0).isPresent();
+        boolean isKept = drops
+                && tokens.isEmpty()
+                && before.filter(table -> table.head().totalRecords() > 0).isPresent();
         T result = ddl.get();
         if (isKept) {
             dropped.putIfAbsent(before.get().name(), before.get().uuid());
@@ -86,7 +89,8 @@ final class ReplacedTables {
     /** The new table stays if anybody has written to it. */
     private boolean restore(TableIdentifier name, Replacement replacement) {
         try {
-            RoutePath unchanged = tenant.route(name).with("table-uuid", replacement.empty()).with("unchanged-since", 0);
+            RoutePath unchanged =
+                    tenant.route(name).with("table-uuid", replacement.empty()).with("unchanged-since", 0);
             var _ = tenant.rest().send("DELETE", unchanged, null, Resend.WITH_KEY);
             String spelled = Sql.name(name.namespace().toString()) + "." + Sql.name(name.name());
             tenant.queries().run("UNDROP TABLE %s UUID '%s'".formatted(spelled, replacement.former()));

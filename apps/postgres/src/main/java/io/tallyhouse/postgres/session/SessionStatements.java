@@ -144,7 +144,7 @@ record SessionStatements(PgSession session, SqlTokens tokens) {
             throw failed;
         }
         cursor.isHeld = isHeld;
- cursor.savepointsBefore = session.transaction().savepointsMade();
+        cursor.savepointsBefore = session.transaction().savepointsMade();
         return "DECLARE CURSOR";
     }
 

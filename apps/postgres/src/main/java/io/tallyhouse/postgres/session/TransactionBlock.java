@@ -1,8 +1,7 @@
 package io.tallyhouse.postgres.session;
 
-import org.apache.iceberg.catalog.TableIdentifier;
-import com.google.common.base.Joiner;
 import com.google.common.base.Ascii;
+import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.QueryStatus;
@@ -18,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
  * What lies between BEGIN and its end. Changes of rows wait for COMMIT. Any other write commits at once, so this counts
@@ -26,8 +26,8 @@ import java.util.function.LongSupplier;
 final class TransactionBlock {
     private record Mark(
             String name,
- long number,
- int committedWrites,
+            long number,
+            int committedWrites,
             Optional<WrittenTable> heldWrites,
             SessionSettings.Saved settings,
             PortMemory.Reservation reservation) {}
@@ -38,7 +38,7 @@ final class TransactionBlock {
 
     private final TransactionHandle handle;
     private final ReplacedTables replaced;
- private final SessionSettings settings;
+    private final SessionSettings settings;
     private final BackendWriter out;
     private final LongFunction<PortMemory.Reservation> memory;
     /** It is told whether the block committed. */
@@ -50,18 +50,18 @@ final class TransactionBlock {
 
     private long savepointsMade;
 
- /** The message of the first error in the block. */
+    /** The message of the first error in the block. */
     private Optional<String> failure = Optional.empty();
 
     TransactionBlock(
             TransactionHandle handle,
- ReplacedTables replaced,
- SessionSettings settings,
+            ReplacedTables replaced,
+            SessionSettings settings,
             BackendWriter out,
             LongFunction<PortMemory.Reservation> memory,
             Consumer<Boolean> onEnd) {
         this.handle = handle;
- this.replaced = replaced;
+        this.replaced = replaced;
         this.settings = settings;
         this.out = out;
         this.memory = memory;
@@ -135,7 +135,11 @@ final class TransactionBlock {
         try {
             List<TableIdentifier> restored = replaced.end(false);
             requireNoneToUndo(
-                    committedWrites, restored.isEmpty() ? "" : ", but UNDROP has put back the former rows of " + Joiner.on(", ").join(restored));
+                    committedWrites,
+                    restored.isEmpty()
+                            ? ""
+                            : ", but UNDROP has put back the former rows of "
+                                    + Joiner.on(", ").join(restored));
         } finally {
             abandon();
         }
@@ -227,7 +231,7 @@ final class TransactionBlock {
     }
 
     private void end(boolean hasCommitted) {
- var _ = replaced.end(hasCommitted);
+        var _ = replaced.end(hasCommitted);
         forgetMarksFrom(0);
         handle.reset();
         committedWrites = 0;
@@ -253,7 +257,8 @@ final class TransactionBlock {
     private void requireNoneToUndo(int writes, String remark) {
         if (writes > 0) {
             throw SqlState.INVALID_TRANSACTION_STATE.because(
-                    "only changes of rows after BEGIN can be rolled back, so %d write(s) stay".formatted(writes) + remark
+                    "only changes of rows after BEGIN can be rolled back, so %d write(s) stay".formatted(writes)
+                            + remark
                             + failure.map(first -> "; the transaction had failed with: " + first)
                                     .orElse(""));
         }

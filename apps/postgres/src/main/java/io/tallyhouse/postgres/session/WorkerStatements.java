@@ -1,6 +1,5 @@
 package io.tallyhouse.postgres.session;
 
-import io.tallyhouse.query.engine.statement.InsertTarget;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import io.tallyhouse.client.Queries;
@@ -16,6 +15,7 @@ import io.tallyhouse.postgres.types.ParameterValues;
 import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.types.PgType;
 import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.statement.InsertTarget;
 import io.tallyhouse.query.engine.statement.StagedRows;
 import io.tallyhouse.query.engine.syntax.SettingChange;
 import io.tallyhouse.query.service.DirectRoute;
@@ -146,7 +146,8 @@ record WorkerStatements(
                             .formatted(statement.verb()));
         }
         try {
-            long rows = rowsIn(transaction.runAlone(statement.sql(), token -> submit(token, statement.sql(), parameters), this::await));
+            long rows = rowsIn(transaction.runAlone(
+                    statement.sql(), token -> submit(token, statement.sql(), parameters), this::await));
             if (rows > 0 || !statement.changesRows()) {
                 transaction.wrote();
             }

@@ -1,23 +1,23 @@
 package io.tallyhouse.postgres.types;
 
-import java.math.BigDecimal;
-import io.tallyhouse.query.engine.syntax.PostgresConstants;
-import com.google.common.primitives.Bytes;
-import org.apache.iceberg.types.Types;
-import com.google.common.base.Ascii;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.postgres.wire.FrontendParser;
 import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.syntax.PostgresConstants;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import org.apache.iceberg.types.Types;
 
 /** Turns the values of a COPY into texts that SQL can cast to their columns' types. */
 public final class LoadedValues {
@@ -95,8 +95,10 @@ public final class LoadedValues {
     /** DuckDB would round it. A whole number may have a point, as pandas gives one to a column that has gaps. */
     static String requireWhole(String text) {
         String number = text.strip().replace("_", "");
-        if (PostgresConstants.NUMBER.matcher(number).matches() && new BigDecimal(number).stripTrailingZeros().scale() > 0) {
-            throw SqlState.INVALID_TEXT_REPRESENTATION.because("%s is no integer".formatted(Ascii.truncate(number, 50, "...")));
+        if (PostgresConstants.NUMBER.matcher(number).matches()
+                && new BigDecimal(number).stripTrailingZeros().scale() > 0) {
+            throw SqlState.INVALID_TEXT_REPRESENTATION.because(
+                    "%s is no integer".formatted(Ascii.truncate(number, 50, "...")));
         }
         return text;
     }

@@ -1,29 +1,29 @@
 package io.tallyhouse.postgres.types;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Lists;
-import org.apache.iceberg.types.Types.NestedField;
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JsonFactory;
-import java.util.List;
-import java.util.Optional;
-import java.io.IOException;
-import io.tallyhouse.postgres.wire.SqlState;
-import org.apache.iceberg.types.Types;
-import io.tallyhouse.data.columns.DeclaredTypes;
-import java.util.Map;
-import org.apache.iceberg.types.Type;
-import java.io.StringWriter;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.google.common.collect.Lists;
+import io.tallyhouse.data.columns.DeclaredTypes;
+import io.tallyhouse.postgres.wire.SqlState;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the JSON in which COPY sends a nested value into the JSON that DuckDB casts to that value. */
 final class NestedValues {
-    private static final JsonFactory JSON =
-            JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
     private static final Pattern HEX = Pattern.compile("(?:\\p{XDigit}{2})*+");
 
     private NestedValues() {}
@@ -51,7 +51,11 @@ final class NestedValues {
         switch (in.currentToken()) {
             case START_OBJECT -> {
                 if (field != null && type instanceof Types.MapType map) {
-                    copyMap(in, out, DeclaredTypes.part(field, map.fields().getFirst()), DeclaredTypes.part(field, map.fields().getLast()));
+                    copyMap(
+                            in,
+                            out,
+                            DeclaredTypes.part(field, map.fields().getFirst()),
+                            DeclaredTypes.part(field, map.fields().getLast()));
                     return;
                 }
                 out.writeStartObject();
@@ -65,9 +69,12 @@ final class NestedValues {
             case START_ARRAY -> {
                 out.writeStartArray();
                 while (in.nextToken() != JsonToken.END_ARRAY) {
-                    copy(in, out, field != null && type instanceof Types.ListType list
-                            ? DeclaredTypes.part(field, list.fields().getFirst())
-                            : null);
+                    copy(
+                            in,
+                            out,
+                            field != null && type instanceof Types.ListType list
+                                    ? DeclaredTypes.part(field, list.fields().getFirst())
+                                    : null);
                 }
                 out.writeEndArray();
             }
@@ -81,7 +88,8 @@ final class NestedValues {
         }
     }
 
-    private static void copyString(String text, JsonGenerator out, Types.@Nullable NestedField field) throws IOException {
+    private static void copyString(String text, JsonGenerator out, Types.@Nullable NestedField field)
+            throws IOException {
         if (field != null && DeclaredTypes.isJson(field) && isJson(text)) {
             out.writeRawValue(text);
         } else {
@@ -127,7 +135,8 @@ final class NestedValues {
             values.nextToken();
             while (keys.nextToken() != JsonToken.END_ARRAY && values.nextToken() != JsonToken.END_ARRAY) {
                 if (keys.currentToken().isStructStart() || keys.currentToken() == JsonToken.VALUE_NULL) {
-                    throw SqlState.FEATURE_NOT_SUPPORTED.because("COPY cannot load a map whose keys are nested or null; use INSERT");
+                    throw SqlState.FEATURE_NOT_SUPPORTED.because(
+                            "COPY cannot load a map whose keys are nested or null; use INSERT");
                 }
                 entries.add(Map.entry(keys.getText(), rewritten(values)));
             }

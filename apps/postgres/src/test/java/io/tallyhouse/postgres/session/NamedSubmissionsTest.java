@@ -1,23 +1,22 @@
 package io.tallyhouse.postgres.session;
 
-import io.tallyhouse.client.Queries;
-import java.io.IOException;
-import java.net.URI;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tallyhouse.client.Tallyhouse;
-import io.tallyhouse.postgres.session.NamedSubmissions;
-import java.util.UUID;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.model.QueryIds;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class NamedSubmissionsTest {
     @Test
@@ -37,8 +36,10 @@ class NamedSubmissionsTest {
             exchange.close();
         });
         node.start();
-        try (Tallyhouse house = Tallyhouse.connect(List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort())))) {
-            Queries queries = house.tenant("acme", () -> new Rest.Token("token", Duration.ofHours(1))).queries();
+        try (Tallyhouse house = Tallyhouse.connect(
+                List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort())))) {
+            Queries queries = house.tenant("acme", () -> new Rest.Token("token", Duration.ofHours(1)))
+                    .queries();
 
             Throwable failure = catchThrowable(() -> NamedSubmissions.submit(queries, "", "DELETE FROM t", List.of()));
 

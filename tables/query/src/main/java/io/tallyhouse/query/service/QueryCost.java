@@ -18,7 +18,7 @@ final class QueryCost {
     private long totalMs;
 
     /** @param isRun false for a statement that is only described, as drivers have it before they run it */
- QueryCost(Query query, boolean isRun, Workshop workshop) {
+    QueryCost(Query query, boolean isRun, Workshop workshop) {
         this.query = query;
         this.workshop = workshop;
         this.tenant = new TenantAccount(

@@ -197,7 +197,8 @@ final class QueryRun {
             } catch (StackOverflowError tooDeep) {
                 // It would happen on every worker.
                 LOG.warn("query {} overflowed its stack", query.getId().getUuid(), tooDeep);
-                failure = (committing ? Failure.UNKNOWN : Failure.TOO_LARGE).because("the statement is nested too deeply");
+                failure = (committing ? Failure.UNKNOWN : Failure.TOO_LARGE)
+                        .because("the statement is nested too deeply");
             } catch (PartlyDone half) {
                 requireHeld();
                 return Optional.of(QueryCommand.End.newBuilder()

@@ -1,7 +1,5 @@
 package io.tallyhouse.tests.queries;
 
-import java.util.UUID;
-import org.apache.iceberg.util.UUIDUtil;
 import static io.tallyhouse.tests.queries.JdbcRows.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,7 +31,9 @@ import java.util.Calendar;
 import java.util.List;
 import java.util.Random;
 import java.util.TimeZone;
+import java.util.UUID;
 import java.util.stream.LongStream;
+import org.apache.iceberg.util.UUIDUtil;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

@@ -1,12 +1,12 @@
 package io.tallyhouse.tests.sql;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -220,7 +220,8 @@ class FaultyOperatorsIT extends SqlTest {
         run("ALTER TABLE visits ADD COLUMN seats INT");
 
         assertRows("SELECT count(*) FROM visits WHERE context.seats IS DISTINCT FROM seats", "2");
-        assertRows("SELECT count(*) FROM (SELECT context.seats AS n FROM visits) WHERE n IS NOT DISTINCT FROM NULL", "1");
+        assertRows(
+                "SELECT count(*) FROM (SELECT context.seats AS n FROM visits) WHERE n IS NOT DISTINCT FROM NULL", "1");
         assertRows("SELECT count(*) FROM visits WHERE context.seats IS DISTINCT FROM NULL::INT", "2");
     }
 
@@ -237,7 +238,8 @@ class FaultyOperatorsIT extends SqlTest {
         run("CREATE TABLE many AS SELECT range AS id FROM range(30000)");
         String ids = IntStream.range(0, 10_000).mapToObj(n -> "" + 3 * n).collect(Collectors.joining(","));
 
-        assertThat(run("DELETE FROM many WHERE id IN (%s)".formatted(ids)).rows()).isEqualTo(10_000);
+        assertThat(run("DELETE FROM many WHERE id IN (%s)".formatted(ids)).rows())
+                .isEqualTo(10_000);
         assertRows("SELECT count(*) FROM many", "20000");
     }
 }

@@ -353,10 +353,23 @@ class SqlGuardsIT extends SqlTest {
                 !cannot be checked @ SELECT id * '0.25', %1$s FROM t
                 !cannot be checked @ SELECT seen + INTERVAL 1 DAY, 7::BIGNUM FROM t
                 4                  @ SELECT id FROM t WHERE p.revenue > 0 AND id < '%1$s'::BIGNUM
+                4                  @ SELECT id FROM t WHERE p.revenue > 0 AND id * 1e0 < 'nan'::DOUBLE
                 """.formatted(huge));
     }
 
     private static String joined(int count, String item) {
         return IntStream.range(0, count).mapToObj(item::formatted).collect(Collectors.joining(", "));
+    }
+
+    @Test
+    void aWideTablesEditsHavePlansThatCanBeChecked() {
+        run("CREATE TABLE t (id INT, p JSON, %s)"
+                .formatted(joined(250, "a%1$d TIMESTAMPTZ, b%1$d DATE, c%1$d DECIMAL(9, 2)")));
+        run("INSERT INTO t (id, p, b7) VALUES (1, '{\"n\": 0.4}', '2027-01-05')");
+
+        run("MERGE INTO t USING (SELECT * REPLACE (2 AS id) FROM t WHERE p.n > 0) s ON t.id = s.id"
+                + " WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *");
+
+        assertThat(rows("SELECT id, b7::VARCHAR FROM t ORDER BY id")).containsExactly("1|2027-01-05", "2|2027-01-05");
     }
 }

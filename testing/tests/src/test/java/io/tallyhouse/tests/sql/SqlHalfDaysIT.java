@@ -165,8 +165,9 @@ class SqlHalfDaysIT extends SqlTest {
                 day::DATE FROM generate_series(('?' || '')::DATE, DATE '2027-03-04', INTERVAL 1000 YEAR) r(day)""";
         List<String> texts = List.of("2027-03-04 00:00:00", "3/4/27", "2027-03-04 00:00:00 BC");
         for (int at = 0; at < texts.size(); at++) {
-            run("CREATE TABLE t%d AS SELECT s, DATE '2027-03-04' AS day, json_object('day', s) AS p FROM (SELECT '%s' AS s)"
-                    .formatted(at, texts.get(at)));
+            run(
+                    "CREATE TABLE t%d AS SELECT s, DATE '2027-03-04' AS day, json_object('day', s) AS p FROM (SELECT '%s' AS s)"
+                            .formatted(at, texts.get(at)));
             String outcome = at == 0 ? "2027-03-04" : "!short year";
             assertCases(queries.replace(" $", " t" + at)
                     .replace("?", texts.get(at))

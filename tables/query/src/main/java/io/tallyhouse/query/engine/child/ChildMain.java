@@ -1,7 +1,5 @@
 package io.tallyhouse.query.engine.child;
 
-import io.tallyhouse.query.engine.child.Reply;
-import io.tallyhouse.query.engine.child.Order;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 
 import com.google.protobuf.ByteString;

@@ -1,17 +1,19 @@
 package io.tallyhouse.query.engine.child;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Optional;
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.tallyhouse.query.engine.syntax.Sql;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import java.lang.foreign.MemorySegment;
-import java.util.List;
-import java.io.ByteArrayOutputStream;
-import com.google.common.collect.Iterables;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.query.engine.syntax.Sql;
+import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * Brings a plan's JSON within the size that a worker reads. Each field that a query takes from a struct repeats the struct's whole
  * type, so a long list of fields is sent once, and a number stands for it.
@@ -40,7 +42,9 @@ public final class PlanText {
 
     /** The whole plan, in which equal lists of fields are one node. Empty if it is too long or too deep. */
     public static Optional<JsonNode> read(String shortened) {
-        Optional<JsonNode> plan = Sql.tryJson(shortened).filter(JsonNode::isObject);
+        // No string can hold this text, whose quotes would be escaped there.
+        Optional<JsonNode> plan =
+                Sql.tryJson(shortened.replace("\"value\":NAN", "\"value\":NaN")).filter(JsonNode::isObject);
         plan.map(root -> ((ObjectNode) root).remove(SHARED)).ifPresent(types -> {
             for (JsonNode type : plan.get().findParents(FIELDS)) {
                 if (type.path(FIELDS).isInt()) {

@@ -1,11 +1,11 @@
 package io.tallyhouse.query.engine.child;
 
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** A query's result. One thread uses it at a time, but not always the same one. */

@@ -85,7 +85,7 @@ final class Dialect {
                     FaultyForms.DRAWS.stream().map(Dialect::draw),
                     Stream.of(GuardFailures.MACRO, CutCollations.MACRO),
                     TextCasts.MACROS.stream(),
- ZoneMinutes.macros().stream(),
+                    ZoneMinutes.macros().stream(),
                     FaultyCalls.MACROS.stream(),
                     Numerics.MACROS.stream(),
                     ExactOperands.MACROS.stream(),

@@ -1,13 +1,13 @@
 package io.tallyhouse.query.engine.scan;
 
-import com.google.common.collect.Streams;
-import java.util.regex.Pattern;
 import static io.tallyhouse.query.engine.syntax.RefusedForms.refuseIf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
+import java.util.regex.Pattern;
 
 /** Keeps one statement away from those of DuckDB's faults that depend on types, and so show only in its plan. */
 final class FaultyTypes {
@@ -37,12 +37,13 @@ final class FaultyTypes {
 
     /** Whether a plan shows these faults even before its constants are computed. */
     static boolean needsNoFolding(JsonNode plan) {
-        return Streams.stream(Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(plan)).noneMatch(call -> {
-            String name = call.at("/qname/path/2").asText();
-            return name.matches("[-+]")
-                    ? typeOf(call).equals(INSTANT)
-                    : ARITHMETIC.matcher(name).matches() && typeOf(call).matches("FLOAT|DOUBLE");
-        });
+        return Streams.stream(Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(plan))
+                .noneMatch(call -> {
+                    String name = call.at("/qname/path/2").asText();
+                    return name.matches("[-+]")
+                            ? typeOf(call).equals(INSTANT)
+                            : ARITHMETIC.matcher(name).matches() && typeOf(call).matches("FLOAT|DOUBLE");
+                });
     }
 
     void avoid(JsonNode plan) {

@@ -1,11 +1,11 @@
 package io.tallyhouse.query.engine.scan;
 
-import com.google.common.collect.Iterables;
 import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
 import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 import static org.apache.iceberg.expressions.Expressions.or;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.util.function.Function;
 import org.apache.iceberg.expressions.Expression;
@@ -18,10 +18,10 @@ import org.apache.iceberg.types.Type;
  */
 record RejectedRows(FilterPushdown columns) {
     /** Each adds a level to a tree that Iceberg binds by recursion. */
- private static final int MAX_TERMS = 150;
+    private static final int MAX_TERMS = 150;
 
- Expression byAny(Iterable<JsonNode> conditions) {
-                if (Iterables.size(conditions) > MAX_TERMS) {
+    Expression byAny(Iterable<JsonNode> conditions) {
+        if (Iterables.size(conditions) > MAX_TERMS) {
             return alwaysTrue();
         }
         return Streams.stream(conditions).map(this::by).reduce(alwaysFalse(), Expressions::or);

@@ -1,9 +1,9 @@
 package io.tallyhouse.query.engine.scan;
 
-import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.query.engine.child.ScanFunction;
 import io.tallyhouse.query.engine.child.Stream;
@@ -128,7 +128,7 @@ public final class Scans implements AutoCloseable {
     public void notice(JsonNode tree) {
         mayJoin |= tree.findValuesAsText("type").stream().anyMatch(JOINING::contains);
         faults.notice(tree);
- forms.notice(tree);
+        forms.notice(tree);
         constants.notice(tree);
         numerics.notice(tree);
         fractions.notice(tree);
@@ -176,7 +176,7 @@ public final class Scans implements AutoCloseable {
             return Optional.empty();
         }
         planned = Optional.of(new Planned(query, optimizedPlan(query)));
- return planned.get().plan();
+        return planned.get().plan();
     }
 
     /** Readies the files that this query needs. Call it once, for the only query that reads the views so far. */

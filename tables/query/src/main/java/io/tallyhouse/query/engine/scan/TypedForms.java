@@ -40,7 +40,7 @@ final class TypedForms {
     private final Set<String> cutParts = new HashSet<>();
     private boolean quantifiesAnOrder;
     private boolean hasBignums;
-    
+
     private boolean unnestsAValue;
     private boolean isSuspect;
     private boolean cutsTexts;
@@ -86,7 +86,7 @@ final class TypedForms {
             // Even a statement with no table then needs a plan.
             isSuspect |= node.path("setop_type").asText().matches("EXCEPT|INTERSECT");
             hasBignums |= node.at("/type_expr/type_name").asText().matches("(?i)bignum|varint");
-            
+
             if (SyntaxTree.function(node).matches("least|greatest")) {
                 isSuspect = true;
                 // Intervals that are compared are folded before there is any plan.
@@ -249,7 +249,7 @@ final class TypedForms {
             TextCasts.EXPONENT.refuse(constant);
         }
         TextCasts.ofTimes(result).forEach(check -> check.refuse(constant));
-refuseIf(
+        refuseIf(
                 result.contains("TIMESTAMP_S") && typesIn(value).contains("TIMESTAMP_NS"),
                 "a cast from TIMESTAMP_NS to TIMESTAMP_S; cast to TIMESTAMP first");
     }

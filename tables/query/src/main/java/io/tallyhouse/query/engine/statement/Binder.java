@@ -1,6 +1,5 @@
 package io.tallyhouse.query.engine.statement;
 
-import io.tallyhouse.query.engine.syntax.QualifiedColumns;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
@@ -18,6 +17,7 @@ import io.tallyhouse.query.engine.syntax.NumberedTables;
 import io.tallyhouse.query.engine.syntax.Numerics;
 import io.tallyhouse.query.engine.syntax.OffsetDays;
 import io.tallyhouse.query.engine.syntax.PostgresConstants;
+import io.tallyhouse.query.engine.syntax.QualifiedColumns;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.References.Reference;
 import io.tallyhouse.query.engine.syntax.ShortForms;
@@ -136,7 +136,10 @@ final class Binder {
                         .filter(PinnedTable::hidesRowNumbers)
                         .isPresent());
         QualifiedColumns.refuseOver(
-                references.stream().filter(each -> !each.unit().isEmpty() || numbered.has(each)).toList(), tree);
+                references.stream()
+                        .filter(each -> !each.unit().isEmpty() || numbered.has(each))
+                        .toList(),
+                tree);
         return References.replaced(
                 text,
                 references,

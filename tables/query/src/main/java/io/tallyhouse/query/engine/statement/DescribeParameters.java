@@ -1,17 +1,18 @@
 package io.tallyhouse.query.engine.statement;
 
-import java.util.Map;
-import com.google.common.base.Joiner;
-import io.tallyhouse.query.engine.syntax.Sql;
-import io.tallyhouse.query.engine.syntax.ParameterMarks;
-import java.util.List;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhouse.query.engine.syntax.SqlTokens;
-import java.util.Optional;
-import io.tallyhouse.query.engine.syntax.References;
+import com.google.common.base.Joiner;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
+import io.tallyhouse.query.engine.syntax.ParameterMarks;
+import io.tallyhouse.query.engine.syntax.References;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
 /**
  * Tells the types of the {@link ParameterMarks} in a query. Its result has a column of each type, whose name lists the places of
  * that type. Only the PostgreSQL port sends it.
@@ -32,7 +33,9 @@ public final class DescribeParameters {
         List<String> columns = new ArrayList<>(List.of("NULL::VARCHAR AS \" \""));
         places.asMap()
                 .forEach((type, own) -> columns.add("%s AS %s"
-                        .formatted(ArrowForms.of("NULL::" + type, type), Sql.name(Joiner.on(' ').join(own)))));
+                        .formatted(
+                                ArrowForms.of("NULL::" + type, type),
+                                Sql.name(Joiner.on(' ').join(own)))));
         return "SELECT %s LIMIT 0".formatted(String.join(", ", columns));
     }
 

@@ -1,12 +1,13 @@
 package io.tallyhouse.query.engine.statement;
 
-import io.tallyhouse.query.engine.syntax.Sql;
-import java.util.List;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.access.Grants;
+import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
+import java.util.List;
 import java.util.Optional;
+
 /**
  * What follows INSERT INTO or COPY.
  *
@@ -18,7 +19,8 @@ public record InsertTarget(String name, List<String> columns) {
     public static InsertTarget read(SqlTokens tokens) {
         SqlTokens ahead = tokens.copy();
         ahead.name();
-        return new InsertTarget(tokens.upTo(ahead).text(), NewRow.listedNames(tokens).orElse(List.of()));
+        return new InsertTarget(
+                tokens.upTo(ahead).text(), NewRow.listedNames(tokens).orElse(List.of()));
     }
 
     public InsertTarget with(List<String> otherColumns) {

@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.statement;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.Sql;
@@ -10,6 +11,10 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.TableProperties;
 
 /** MERGE. Its three kinds of row are three joins, so that each clause sees only the columns that SQL gives it. */
@@ -22,10 +27,16 @@ final class MergeStatement {
 
     private static final String SOURCE = Sql.hidden("source");
 
+    /** With fewer, describing the source costs more than it saves. */
+    private static final int MANY_COLUMNS = 100;
+
+    private static final Pattern COLUMN = Pattern.compile("(?:(\\w+|\"[^\"]+\")\\.)?([A-Za-z_]\\w*|\"[^\"]+\")");
+
     private final TargetTable target;
     private final String with;
     private final String source;
     private final String alias;
+    private final Supplier<List<StatementContext.Column>> sourceColumns;
     private final Map<Rows, StringBuilder> cases = new EnumMap<>(Rows.class);
 
     private MergeStatement(TargetTable target, String with, String source, String alias) {
@@ -33,6 +44,8 @@ final class MergeStatement {
         this.with = with;
         this.source = source;
         this.alias = alias;
+        this.sourceColumns = Suppliers.memoize(
+                () -> target.session().columns(target.session().bind(with + " " + source)));
     }
 
     static StatementPlan plan(StatementContext session, String with, SqlTokens tokens) {
@@ -161,7 +174,8 @@ final class MergeStatement {
         }
         if (rows == Rows.ONLY_IN_SOURCE) {
             clause.expect("INSERT");
-            return TargetTable.edit(inserted(clause).struct(_ -> "NULL"));
+            return TargetTable.edit(
+                    inserted(clause).knowing(value -> typeOf(value, false)).struct(_ -> "NULL"));
         }
         if (clause.accept("DELETE")) {
             return noRow;
@@ -170,7 +184,7 @@ final class MergeStatement {
         NewRow row = !clause.accept("SET") || clause.accept("*")
                 ? wholeSourceRow(clause)
                 : NewRow.assigned(target.session(), target.table(), clause);
-        return TargetTable.edit(row.struct(target::oldValue));
+        return TargetTable.edit(row.knowing(value -> typeOf(value, true)).struct(target::oldValue));
     }
 
     private NewRow inserted(SqlTokens clause) {
@@ -186,15 +200,36 @@ final class MergeStatement {
                 clause.parenthesized().list().stream().map(SqlTokens::text).toList());
     }
 
+    /**
+     * The type of a value that is just one of the source's columns.
+     */
+    private Optional<String> typeOf(String value, boolean seesTarget) {
+        Matcher name = COLUMN.matcher(value);
+        if (target.table().schema().columns().size() < MANY_COLUMNS
+                || !name.matches()
+                || (name.group(1) == null
+                        ? seesTarget
+                        : !Sql.name(unquoted(name.group(1))).equalsIgnoreCase(alias))) {
+            return Optional.empty();
+        }
+        String column = unquoted(name.group(2));
+        return sourceColumns.get().stream()
+                .filter(each -> Ascii.equalsIgnoreCase(each.name(), column))
+                .map(StatementContext.Column::type)
+                .findFirst();
+    }
+
+    private static String unquoted(String name) {
+        return name.replace("\"", "");
+    }
+
     /** By position unless it says BY NAME, as in DuckDB. */
     private NewRow wholeSourceRow(SqlTokens clause) {
         boolean byName = clause.accept("BY NAME");
         clause.accept("BY POSITION");
         clause.accept("*");
-        StatementContext session = target.session();
-        List<String> names = session.columns(session.bind(with + " " + source)).stream()
-                .map(StatementContext.Column::name)
-                .toList();
+        List<String> names =
+                sourceColumns.get().stream().map(StatementContext.Column::name).toList();
         return NewRow.of(
                 target.session(),
                 target.table(),

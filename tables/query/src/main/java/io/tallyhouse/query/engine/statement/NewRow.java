@@ -1,11 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.catalog.TableIdentifier;
-import com.google.common.collect.Lists;
-import java.util.Optional;
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.child.StrayFields;
@@ -17,10 +13,14 @@ import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.TextBytes;
 import io.tallyhouse.query.engine.syntax.TextCasts;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
@@ -33,6 +33,8 @@ final class NewRow {
     /** Whether the statement has a parameter of bytes, which may reach a column of text through any expression. */
     private final boolean hasBytes;
 
+    private Function<String, Optional<String>> typeOfValue = _ -> Optional.empty();
+
     private NewRow(StatementContext session, PinnedTable table) {
         this.table = table;
         this.hasBytes = TextBytes.areIn(session.statement().sql());
@@ -40,7 +42,8 @@ final class NewRow {
 
     /** Takes a list of column names if one comes next, and otherwise gives all the table's. */
     static List<String> columnNames(PinnedTable table, SqlTokens tokens) {
-        return listedNames(tokens).orElseGet(() -> Lists.transform(table.schema().columns(), Types.NestedField::name));
+        return listedNames(tokens)
+                .orElseGet(() -> Lists.transform(table.schema().columns(), Types.NestedField::name));
     }
 
     static Optional<List<String>> listedNames(SqlTokens tokens) {
@@ -99,7 +102,17 @@ final class NewRow {
         return row;
     }
 
-    /** A select list with every column of the table, in its type. */
+    /** @param types gives the type of some values, as DESCRIBE spells it */
+    NewRow knowing(Function<String, Optional<String>> types) {
+        typeOfValue = types;
+        return this;
+    }
+
+    /**
+     * A select list with every column of the table, in its type.
+     *
+     * @param otherwise gives NULL, or the column as a scan reads it
+     */
     String selectList(Function<Types.NestedField, String> otherwise) {
         return Sql.list(table.schema().columns(), column -> value(column, otherwise));
     }
@@ -143,7 +156,21 @@ final class NewRow {
 
     private String value(Types.NestedField column, Function<Types.NestedField, String> otherwise) {
         String given = values.get(column.fieldId());
-        return Sql.cast(given == null ? otherwise.apply(column) : converted(given, column), column.type());
+        if (given == null && otherwise.apply(column).equals("NULL")) {
+            return Sql.cast("NULL", column.type());
+        }
+        if (given != null && !needsNoConversion(given, column)) {
+            return Sql.cast(converted(given, column), column.type());
+        }
+        // The guards of a cast would fill the plan of a wide table's edit.
+        String read = given == null ? otherwise.apply(column) : given;
+        return SqlTypes.readName(column).equals(SqlTypes.name(column.type())) ? read : Sql.cast(read, column.type());
+    }
+
+    private boolean needsNoConversion(String given, Types.NestedField column) {
+        return column.type().isPrimitiveType()
+                && (DeclaredTypes.of(column).isEmpty() || DeclaredTypes.isJson(column))
+                && typeOfValue.apply(given).equals(Optional.of(SqlTypes.readName(column)));
     }
 
     private void set(String name, String expression) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.query.engine.statement;
 
-import org.apache.iceberg.types.Types;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.data.parquet.RowWriter;
@@ -16,6 +15,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public final class StagedRows {
     private static final int COLUMN_BUFFER_BYTES = 16 << 10;
 
     private final String name;
- private final List<Types.NestedField> columns;
+    private final List<Types.NestedField> columns;
     private final List<List<String>> forms;
     private final Table table;
     private final Schema schema;
@@ -107,7 +107,9 @@ public final class StagedRows {
             values.add("(" + String.join(", ", filled) + ")");
         }
         String ids = "IDS %s (%s)"
-                .formatted(Sql.string(table.uuid().toString()), Sql.list(columns, column -> Integer.toString(column.fieldId())));
+                .formatted(
+                        Sql.string(table.uuid().toString()),
+                        Sql.list(columns, column -> Integer.toString(column.fieldId())));
         return "%s %s %s FROM %s (%s) AS %s"
                 .formatted(
                         StagedInsert.VERB,

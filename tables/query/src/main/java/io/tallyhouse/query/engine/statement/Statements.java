@@ -1,6 +1,5 @@
 package io.tallyhouse.query.engine.statement;
 
-import java.util.regex.Pattern;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.syntax.References;
@@ -12,6 +11,7 @@ import io.tallyhouse.query.engine.syntax.TimeZones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Tells what kind a statement is, and has it planned. */
@@ -23,9 +23,14 @@ public final class Statements {
     };
 
     /** What SQLAlchemy and psycopg ask as they connect. */
-    private static final Pattern GREETING = Pattern.compile(
-            "(?i)SELECT (pg_catalog\\.)?(version|current_schema)\\(\\)|SELECT\\s+typname AS name, oid, typarray AS array_oid,"
-                    + "\\s+oid::regtype::text AS regtype, typdelim AS delimiter\\s+"\n + "FROM pg_type t\\s+WHERE t\\.oid = to_regtype\\(\\s*\\('\\w{1,63}'\\)\\s*\\)\\s+ORDER BY t\\.oid\\s*");
+    private static final Pattern GREETING = Pattern.compile(String.join(
+            "\\s+",
+            "(?i)SELECT (pg_catalog\\.)?(version|current_schema)\\(\\)|SELECT",
+            "typname AS name, oid, typarray AS array_oid,",
+            "oid::regtype::text AS regtype, typdelim AS delimiter",
+            "FROM pg_type t",
+            "WHERE t\\.oid = to_regtype\\(\\s*\\('\\w{1,63}'\\)\\s*\\)",
+            "ORDER BY t\\.oid\\s*"));
 
     private Statements() {}
 
@@ -48,7 +53,8 @@ public final class Statements {
         }
         if (tokens.peek(ROW_CHANGES)) {
             String checked = with + " " + Insert.withQuotedNames(tokens.copy());
-            References.checkSyntax(References.parseTree(checked, session.sandbox().run(References.treeOf(checked))));
+            References.checkSyntax(
+                    References.parseTree(checked, session.sandbox().run(References.treeOf(checked))));
             StatementPlan plan = changeRows(session, with, tokens);
             return session.consumption()
                     .moved()
@@ -73,7 +79,7 @@ public final class Statements {
     public static boolean isPlainQuery(String sql) {
         SqlTokens tokens = SqlTokens.of(sql);
         return (isQuery(tokens) || tokens.peek(DescribeParameters.VERB))
- && SystemNames.words(tokens)
+                && SystemNames.words(tokens)
                         .noneMatch(word -> word.startsWith("pg_") || word.equals("information_schema"))
                 && !writes(tokens);
     }

@@ -82,11 +82,12 @@ final class Comparands {
     List<UnaryOperator<String>> forms() {
         List<UnaryOperator<String>> exact = exactForms();
         // By itself, DuckDB casts no text to a time in a search of a list or a subquery.
-                if (!has(this::mayLoseHalfDay)
+        if (!has(this::mayLoseHalfDay)
                 || (exact.isEmpty()
                         && (has(side -> side.operand().role() != Role.VALUE)
                                 // The plan judges a constant that is left as it is.
-                                || !has(side -> mayLoseHalfDay(side) && !side.operand().isLiteral())))) {
+                                || !has(side ->
+                                        mayLoseHalfDay(side) && !side.operand().isLiteral())))) {
             return exact;
         }
         List<UnaryOperator<String>> forms = new ArrayList<>();
@@ -101,7 +102,11 @@ final class Comparands {
     /** A text beside a date is read as a timestamp too. */
     private boolean mayLoseHalfDay(Side side) {
         return side.type().isTextual()
-                && (!side.operand().isLiteral() || side.operand().string().filter(TextCasts.HALF_DAY::misreads).isPresent())
+                && (!side.operand().isLiteral()
+                        || side.operand()
+                                .string()
+                                .filter(TextCasts.HALF_DAY::misreads)
+                                .isPresent())
                 && has(other -> other.type().isCoarseTime() || side.type().mayLoseHalfDayIn(other.type()));
     }
 
@@ -131,7 +136,8 @@ final class Comparands {
             // DuckDB would make JSON of these, and compare the spellings.
             boolean isSearch = has(side -> side.operand().role() != Role.VALUE);
             if (hasJson && !isSearch && spelled.get().id().equals("UUID")) {
-                return each(side -> value -> "tallyhouse_uuid(%s)".formatted(side.is(Kind.JSON) ? textOf(value) : value));
+                return each(
+                        side -> value -> "tallyhouse_uuid(%s)".formatted(side.is(Kind.JSON) ? textOf(value) : value));
             }
             return hasJson ? castTo(spelled.get().name()) : List.of();
         }

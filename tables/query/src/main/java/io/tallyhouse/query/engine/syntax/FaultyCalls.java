@@ -46,7 +46,8 @@ public final class FaultyCalls {
             case "count_if", "countif" -> countNoneAsZero(call);
             case "median", "quantile_cont", "percentile_cont", "mad", "list_median", "list_mad" -> guardQuantile(call);
             case "list_aggregate", "list_aggr", "array_aggregate", "array_aggr", "aggregate" -> {
-                if (SyntaxTree.strings(call.path("arguments")).anyMatch(name -> name.matches("(?i)median|mad|quantile_cont"))) {
+                if (SyntaxTree.strings(call.path("arguments"))
+                        .anyMatch(name -> name.matches("(?i)median|mad|quantile_cont"))) {
                     guardQuantile(call);
                 }
             }

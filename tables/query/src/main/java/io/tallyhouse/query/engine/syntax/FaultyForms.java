@@ -66,7 +66,7 @@ public final class FaultyForms {
             return;
         }
         RefusedForms.check(node, text);
- JsonArrows.refuseOthers(node, text);
+        JsonArrows.refuseOthers(node, text);
         if (node.has("group_sets")) {
             GroupSpellings.respell(node, text);
         }

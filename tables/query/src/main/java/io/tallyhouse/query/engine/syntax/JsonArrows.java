@@ -1,12 +1,12 @@
 package io.tallyhouse.query.engine.syntax;
 
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import io.tallyhouse.query.engine.syntax.Respelling.Span;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -18,9 +18,10 @@ public final class JsonArrows {
         "=", "<", ">", "!", "|", "AND", "OR", "NOT", "IN", "IS", "BETWEEN", "LIKE", "ILIKE", "SIMILAR"
     };
 
-    private static final Pattern TAKES_A_LAMBDA = Pattern.compile("(?i).*(transform|apply|filter|reduce|columns|invoke)");
+    private static final Pattern TAKES_A_LAMBDA =
+            Pattern.compile("(?i).*(transform|apply|filter|reduce|columns|invoke)");
 
- private final List<Token> tokens;
+    private final List<Token> tokens;
 
     private JsonArrows(List<Token> tokens) {
         this.tokens = tokens;
@@ -41,15 +42,18 @@ public final class JsonArrows {
             // It only wraps an argument, which has been judged with its call.
             return;
         }
-        boolean takesALambda = TAKES_A_LAMBDA.matcher(SyntaxTree.function(parent)).matches() || parent.has("columns");
+        boolean takesALambda =
+                TAKES_A_LAMBDA.matcher(SyntaxTree.function(parent)).matches() || parent.has("columns");
         Stream<JsonNode> parts = Streams.concat(
                 SyntaxTree.arguments(parent).stream(),
                 parent.valueStream().flatMap(part -> part.isArray() ? part.valueStream() : Stream.of(part)));
         RefusedForms.refuseIf(
                 !takesALambda
-                        && parts.anyMatch(arrow -> arrow.path("syntax_type").asText().equals("SINGLE_ARROW")
-                                && SyntaxTree.function(arrow.path("expr")).equals("||")
-                                && text.follows(arrow.path("expr"), ">")),
+                        && parts.anyMatch(
+                                arrow -> arrow.path("syntax_type").asText().equals("SINGLE_ARROW")
+                                        && SyntaxTree.function(arrow.path("expr"))
+                                                .equals("||")
+                                        && text.follows(arrow.path("expr"), ">")),
                 "-> before ||; write (json -> key) || text, or json -> (key || text)");
     }
 

@@ -38,9 +38,9 @@ record Meeting(Form form, JsonNode node, List<Operand> operands) {
         /** The value and the default of lag or lead. */
         DEFAULT,
         RECURSION,
- REMAINDER,
- /** A written cast to a type that has a date or a time. */
- CAST
+        REMAINDER,
+        /** A written cast to a type that has a date or a time. */
+        CAST
     }
 
     enum Role {
@@ -195,7 +195,7 @@ record Meeting(Form form, JsonNode node, List<Operand> operands) {
                 of(Form.COMPARISON, node, List.of(node.path("input"), node.path("lower"), node.path("upper")));
             case "OPERATOR_COALESCE" -> of(Form.CHOICE, node, node.path("children"));
             case "CASE_EXPR" -> inCase(node);
- case "OPERATOR_CAST" -> TimeCasts.in(node);
+            case "OPERATOR_CAST" -> TimeCasts.in(node);
             case "SUBQUERY" -> node.path("subquery_type").asText().equals("ANY") ? inQuery(node) : Stream.of();
             case "RECURSIVE_CTE_NODE" ->
                 Stream.of(new Meeting(Form.RECURSION, node, List.of(new Operand(Role.COLUMN, node.path("right")))));

@@ -72,7 +72,10 @@ public final class Meetings {
         }
         if (plan.isEmpty()) {
             plans.apply(query.source()).ifPresent(written -> {
-                refuseCasts(written, false, "this comparison of a number or a date with text or JSON; cast both to one type");
+                refuseCasts(
+                        written,
+                        false,
+                        "this comparison of a number or a date with text or JSON; cast both to one type");
                 TimeCasts.refuseUnguarded(written);
             });
             return query.source();

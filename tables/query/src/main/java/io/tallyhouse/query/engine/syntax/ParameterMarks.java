@@ -1,15 +1,17 @@
 package io.tallyhouse.query.engine.syntax;
 
-import java.util.Map;
-import com.google.common.collect.HashMultimap;
-import com.google.common.graph.Traverser;
-import java.util.regex.Pattern;
-import java.util.List;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.Maps;
-import com.google.common.collect.SetMultimap;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
 /**
  * Strings that stand in the places of a query's parameters, so that its plan shows which type DuckDB gives each. See
  * journal/design/types-of-parameters.md.
@@ -19,6 +21,8 @@ public final class ParameterMarks {
     private static final String PREFIX = "\uE000";
 
     private static final Pattern MARK = Pattern.compile(PREFIX + "\\d{1,5}");
+    private static final Pattern PASSES_ON =
+            Pattern.compile("list_value|row|struct_pack|least|greatest|nullif|if|min|max");
     private static final Traverser<JsonNode> NODES = Traverser.forTree(parent -> parent);
 
     private ParameterMarks() {}
@@ -44,16 +48,24 @@ public final class ParameterMarks {
         return text.text();
     }
 
-    /** The query with NULL for each compared value that is computed from a mark. With a string, {@code $1 + INTERVAL 1 DAY} has no type. */
+    /**
+     * The query with NULL for the marks that may keep it from binding: a function's argument, such as the unit of {@code date_trunc},
+     * and the whole of a compared value such as {@code $1 + INTERVAL 1 DAY}. Elsewhere NULL could make a subquery's column an integer.
+     */
     public static String withoutComputedOperands(String query, JsonNode tree) {
         Respelling text = new Respelling(SqlTokens.of(query));
-        for (JsonNode test : NODES.depthFirstPostOrder(tree)) {
-            if (SyntaxTree.type(test).matches("COMPARE_.*|OPERATOR_IS_NULL")) {
-                for (JsonNode operand : Iterables.concat(test, test.path("children"))) {
-                    if (operand.has("function_name") && SyntaxTree.strings(operand).anyMatch(MARK.asMatchPredicate())) {
-                        text.replace(operand, "NULL");
-                    }
-                }
+        for (JsonNode node : NODES.depthFirstPostOrder(tree)) {
+            if (SyntaxTree.type(node).matches("COMPARE_.*|OPERATOR_IS_NULL")) {
+                Streams.stream(Iterables.concat(node, node.path("children")))
+                        .filter(operand -> operand.has("is_operator")
+                                && SyntaxTree.strings(operand).anyMatch(MARK.asMatchPredicate()))
+                        .forEach(operand -> text.replace(operand, "NULL"));
+            } else if (!node.has("is_operator")
+                    && !PASSES_ON.matcher(SyntaxTree.function(node)).matches()) {
+                SyntaxTree.arguments(node).stream()
+                        .filter(value ->
+                                MARK.matcher(value.at("/literal/text").asText()).matches())
+                        .forEach(value -> text.replace(value, "NULL"));
             }
         }
         return text.text();
@@ -66,9 +78,12 @@ public final class ParameterMarks {
     public static Map<Integer, String> typesIn(JsonNode plan) {
         SetMultimap<Integer, String> found = HashMultimap.create();
         for (JsonNode node : NODES.depthFirstPreOrder(plan)) {
-            Iterable<JsonNode> operands = node.path("type").asText(node.path("comparison").asText()).startsWith("COMPARE_")
-                    ? Iterables.concat(node, node.path("children"))
-                    : node.has("limit_val") ? List.of(node.at("/limit_val/expression"), node.at("/offset_val/expression")) : List.of();
+            Iterable<JsonNode> operands =
+                    node.path("type").asText(node.path("comparison").asText()).startsWith("COMPARE_")
+                            ? Iterables.concat(node, node.path("children"))
+                            : node.has("limit_val")
+                                    ? List.of(node.at("/limit_val/expression"), node.at("/offset_val/expression"))
+                                    : List.of();
             for (JsonNode operand : operands) {
                 JsonNode value = SyntaxTree.type(operand).equals("OPERATOR_CAST") ? operand.at("/children/0") : operand;
                 String mark = value.at("/value/value").asText();

@@ -128,7 +128,8 @@ public final class Placeholders {
 
     /** Whether some place has no cast. */
     public boolean hasUncast() {
-        return places.stream().anyMatch(place -> place.cast().isEmpty() || place.cast().equals(IN_ANY));
+        return places.stream()
+                .anyMatch(place -> place.cast().isEmpty() || place.cast().equals(IN_ANY));
     }
 
     /** The parameters whose first place has no cast. */

@@ -12,7 +12,14 @@ import java.util.stream.Collectors;
 /** Saves a query over one table its {@link TypeProbe}, if the table's schema shows that no text meets another type. */
 public final class PlainColumns {
     private static final Set<Form> ONLY_FOR_TEXT = Set.of(
-            Form.COMPARISON, Form.CAST, Form.TEXT, Form.CHOICE, Form.EXTREME, Form.ORDER, Form.ORDER_OF_GROUPS, Form.RANKED);
+            Form.COMPARISON,
+            Form.CAST,
+            Form.TEXT,
+            Form.CHOICE,
+            Form.EXTREME,
+            Form.ORDER,
+            Form.ORDER_OF_GROUPS,
+            Form.RANKED);
 
     private PlainColumns() {}
 

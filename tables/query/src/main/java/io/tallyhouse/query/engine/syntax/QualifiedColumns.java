@@ -1,13 +1,13 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.stream.IntStream;
 import com.google.common.base.Ascii;
-import java.util.List;
-import com.google.common.graph.Traverser;
 import com.google.common.collect.Streams;
-import java.util.stream.Stream;
+import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.syntax.References.Reference;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A table that is read at a snapshot, or with its row numbers, is not in its own schema in the child. So {@code app.users.id} would
@@ -38,7 +38,9 @@ public final class QualifiedColumns {
         return IntStream.range(1, names.size() - 1)
                 .anyMatch(at -> Ascii.equalsIgnoreCase(names.path(at).asText(), table.last())
                         && (table.isQualified()
-                                ? Ascii.toLowerCase(names.path(at - 1).asText()).endsWith(Ascii.toLowerCase(table.parent().last()))
+                                ? Ascii.toLowerCase(names.path(at - 1).asText())
+                                        .endsWith(
+                                                Ascii.toLowerCase(table.parent().last()))
                                 : !Ascii.equalsIgnoreCase(names.path(at - 1).asText(), table.last())));
     }
 

@@ -1,8 +1,8 @@
 package io.tallyhouse.query.engine.syntax;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -16,7 +16,9 @@ public enum TextCasts {
             "(^|[^0-9A-Za-z])0*[.]0+[1-9][0-9]*[eE][+]?0*[1-9]",
             "a decimal such as 0.00123e3; cast the text to DOUBLE first"),
     /** DuckDB takes a first number of two digits for the year, and a BC behind the time for a zone. */
-    DAY(Patterns.DAY, "a date with a short year or a final BC; read it with strptime, or write it as 2027-03-04 or 0044-03-15 (BC)"),
+    DAY(
+            Patterns.DAY,
+            "a date with a short year or a final BC; read it with strptime, or write it as 2027-03-04 or 0044-03-15 (BC)"),
     /** It takes AM and PM for zones too, which a plain timestamp ignores. These are the hours that they would change. */
     HALF_DAY(
             Patterns.DAY + "|(?i:[0-9][ T]+(?:(?:0?[1-9]|1[01]):[0-9:.]+ *P|12:[0-9:.]+ *A)[.]?M)",
@@ -58,7 +60,7 @@ public enum TextCasts {
             EXPONENT.once());
 
     private static final Pattern SUBQUERY = Pattern.compile("(?i)\\b(SELECT|FROM)\\b");
- private static final Pattern PLAIN_TIME = Pattern.compile("(?i)time(stamp)?(_[a-z]+| without time zone)?|datetime");
+    private static final Pattern PLAIN_TIME = Pattern.compile("(?i)time(stamp)?(_[a-z]+| without time zone)?|datetime");
 
     private final Pattern pattern;
     private final String advice;
@@ -136,7 +138,11 @@ public enum TextCasts {
         List<TextCasts> checks = Stream.of(values())
                 .filter(check -> TypeUtil.find(type, check::guards) != null)
                 .toList();
-        return checked(value, checks, Optional.of("NULL::" + SqlTypes.name(type)).filter(_ -> keepsText), !SUBQUERY.matcher(given).find());
+        return checked(
+                value,
+                checks,
+                Optional.of("NULL::" + SqlTypes.name(type)).filter(_ -> keepsText),
+                !SUBQUERY.matcher(given).find());
     }
 
     private boolean guards(Type stored) {

@@ -1,18 +1,18 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
-import java.util.regex.Pattern;
-import java.util.function.UnaryOperator;
-import java.util.List;
-import java.util.stream.Stream;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.syntax.Meeting.Form;
 import io.tallyhouse.query.engine.syntax.Meeting.Operand;
 import io.tallyhouse.query.engine.syntax.Meeting.Role;
 import io.tallyhouse.query.engine.syntax.TypeProbe.Typed;
 import io.tallyhouse.query.engine.syntax.ValueType.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Puts each written cast of text to a date or a time behind its {@link TextCasts check}. A value that is no text is left alone. */
 final class TimeCasts {
@@ -29,14 +29,16 @@ final class TimeCasts {
     /** For a nested type, the cast itself is a second operand, since only its parts tell which texts stay text. */
     static Stream<Meeting> in(JsonNode cast) {
         Operand value = new Operand(Role.VALUE, cast.path("child"));
-        if (checksOf(cast).isEmpty()
-                || !value.mayBeText()
-                || GIVES_NO_TEXT.matcher(SyntaxTree.function(value.node())).matches()
-                || value.node().at("/column_names/0").asText().matches("(?i)current_(date|timestamp)")) {
+        if (checksOf(cast).isEmpty() || !value.mayBeText() || givesNoText(value.node())) {
             return Stream.of();
         }
         return Stream.of(new Meeting(
                 Form.CAST, cast, isNested(cast) ? List.of(value, new Operand(Role.VALUE, cast)) : List.of(value)));
+    }
+
+    static boolean givesNoText(JsonNode value) {
+        return GIVES_NO_TEXT.matcher(SyntaxTree.function(value)).matches()
+                || value.at("/column_names/0").asText().matches("(?i)current_(date|timestamp)");
     }
 
     /** @param types for each operand, all that it has. There are none if DuckDB computes the cast before it plans. */
@@ -51,10 +53,14 @@ final class TimeCasts {
         if (!isNested(cast) && (isAllText || isTriedJson)) {
             // TRY_CAST then gives NULL, as for any text that it cannot read.
             String operand = text.operand(value);
-            text.replace(value, checksOf(cast).getFirst().spoilt(isAllText ? operand + "::VARCHAR" : Comparands.textOf(operand)));
+            text.replace(
+                    value,
+                    checksOf(cast).getFirst().spoilt(isAllText ? operand + "::VARCHAR" : Comparands.textOf(operand)));
         } else if (given.isEmpty()
                 ? value.findValue("column_names") == null
-                : given.stream().anyMatch(type -> isRead(type, cast, types.getLast().getFirst().type()))) {
+                : given.stream()
+                        .anyMatch(type ->
+                                isRead(type, cast, types.getLast().getFirst().type()))) {
             TextCasts.guard(cast, checksOf(cast), text);
         }
     }
@@ -120,7 +126,8 @@ final class TimeCasts {
             return List.of();
         }
         RefusedForms.refuseIf(
-                structure.findValue("column_names") != null, "a structure of JSON that is given by a name; write it out");
+                structure.findValue("column_names") != null,
+                "a structure of JSON that is given by a name; write it out");
         String type = duckDb.apply("SELECT typeof(from_json('null', %s))".formatted(text.operand(structure)));
         List<String> times = new ArrayList<>();
         String asText = TIME_IN_TYPE.matcher(type).replaceAll(part -> {
@@ -131,7 +138,8 @@ final class TimeCasts {
             return "VARCHAR";
         });
         return TextCasts.ofTimes(times).stream()
-                .map(check -> "tallyhouse_no_%s_in(%s, to_json(%s))".formatted(check, text.operand(structure), Sql.string(asText)))
+                .map(check -> "tallyhouse_no_%s_in(%s, to_json(%s))"
+                        .formatted(check, text.operand(structure), Sql.string(asText)))
                 .toList();
     }
 
@@ -140,7 +148,8 @@ final class TimeCasts {
                 ? given.id().equals("VARIANT")
                         || given.hasPartsThat(
                                 target,
-                                (from, to) -> mayHoldText(from) && TextCasts.ofTime(to.id()).isPresent())
+                                (from, to) -> mayHoldText(from)
+                                        && TextCasts.ofTime(to.id()).isPresent())
                 : mayHoldText(given);
     }
 

@@ -20,13 +20,13 @@ public final class ZoneMinutes {
     /** For a value that is no text, DuckDB folds each to the value itself. They need those of {@link TextCasts}. */
     public static List<String> macros() {
         String text = WITH_MINUTES.formatted("value::VARCHAR");
-        return List.of("""
+        return List.of(
+                """
                 CREATE MACRO %s(value) AS CASE WHEN typeof(value) = 'VARCHAR' THEN cast_to_type(%s, coalesce(value, ''))
-                    WHEN typeof(value) SIMILAR TO 'JSON|VARIANT|ENUM.*' THEN tallyhouse_no_%s_once(value) ELSE value END"""
-                        .formatted(MENDED, TextCasts.ZONE.spoilt(ZoneNames.withOffsets(text)), TextCasts.ZONE), """
+                    WHEN typeof(value) SIMILAR TO 'JSON|VARIANT|ENUM.*' THEN tallyhouse_no_%s_once(value) ELSE value END""".formatted(MENDED, TextCasts.ZONE.spoilt(ZoneNames.withOffsets(text)), TextCasts.ZONE),
+                """
                 CREATE MACRO timezone(value) AS system.main.timezone(value), (value, instant) AS system.main.timezone(
-                    CASE WHEN typeof(value) = 'VARCHAR' THEN cast_to_type(%s, coalesce(value, '')) ELSE value END, instant)"""
-                        .formatted(ZoneNames.refused(text)));
+                    CASE WHEN typeof(value) = 'VARCHAR' THEN cast_to_type(%s, coalesce(value, '')) ELSE value END, instant)""".formatted(ZoneNames.refused(text)));
     }
 
     /** A value that is about to be cast to TIMESTAMPTZ. */
@@ -42,9 +42,8 @@ public final class ZoneMinutes {
             JsonNode input = SyntaxTree.arguments(node).getFirst();
             if (SyntaxTree.strings(SyntaxTree.arguments(node).getLast()).anyMatch(format -> format.contains("%Z"))) {
                 text.replace(
-                        input,
-                        ZoneNames.refused(ZoneNames.withOffsets(WITH_MINUTES.formatted(text.operand(input)))));
-                }
+                        input, ZoneNames.refused(ZoneNames.withOffsets(WITH_MINUTES.formatted(text.operand(input)))));
+            }
         } else if (SyntaxTree.function(node).equals("make_timestamptz")
                 && SyntaxTree.arguments(node).size() == 7) {
             JsonNode zone = SyntaxTree.arguments(node).getLast();
@@ -75,7 +74,7 @@ public final class ZoneMinutes {
     static boolean mayBeText(JsonNode value) {
         return value.has("type_expr")
                 ? value.at("/type_expr/type_name").asText().matches("(?i).*(char|text|string).*")
-                : !value.has("literal") && !SyntaxTree.function(value).matches("[-+]|" + MENDED);
+                : !value.has("literal") && !SyntaxTree.function(value).matches("[-+]") && !TimeCasts.givesNoText(value);
     }
 
     private static boolean isTime(JsonNode value) {
