@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.data.history.SnapshotPacker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -50,7 +51,10 @@ class LoadCostTest {
         List<ByteString> history = memory.catalog().tables().encodedSnapshots(table, 0, 1000);
         int historyBytes = history.stream().mapToInt(ByteString::size).sum();
 
-        assertThat(load().snapshots()).hasSize(200).isEqualTo(history);
+        Pins.Loaded loaded = load();
+        assertThat(loaded.packed().stream().map(block -> ByteString.copyFrom(SnapshotPacker.unpack(block))).reduce(ByteString::concat))
+                .isEqualTo(history.subList(0, 192).stream().reduce(ByteString::concat));
+        assertThat(loaded.snapshots()).isEqualTo(history.subList(192, 200));
         assertThat(replyBytes.getLast()).isLessThan(historyBytes / 3);
 
         memory.groups().setLevel(Level.SIX);

@@ -15,13 +15,14 @@ public interface Pins {
     /**
      * A held table. Any of the rest may be missing, and is then read from {@link Tables}.
      *
+     * @param packed the snapshots before those, which are then not empty
      * @param snapshots consecutive ones, encoded
      * @param rendering the newest note of the name that was asked for. If there was none, it has only that name
      */
     record Loaded(
             TableDescription table,
             List<DefinitionPart> parts,
-            List<ByteString> snapshots,
+            List<PackedSnapshots> packed, List<ByteString> snapshots,
             Optional<Rendering> rendering,
             Optional<NewestFiles> files) {}
 

@@ -4,7 +4,7 @@ import static io.tallyhouse.catalog.client.shard.ShardClient.command;
 import static io.tallyhouse.catalog.client.shard.ShardClient.query;
 import static io.tallyhouse.catalog.client.shard.ShardClient.target;
 
-import io.tallyhouse.catalog.protocol.SnapshotPacking;
+
 import io.tallyhouse.catalog.protocol.tables.HoldRequest;
 import io.tallyhouse.catalog.protocol.tables.TableCommand;
 import io.tallyhouse.catalog.protocol.tables.TableQuery;
@@ -149,13 +149,13 @@ public record ShardPins(
         TableDescription held = holdUnless(news, table, hold);
         // A rebuild between the two calls changes the version, and what the ids mean.
         if (held.getHead().getDefinitionVersion() != news.getHead().getDefinitionVersion()) {
-            return new Loaded(held, List.of(), List.of(), Optional.empty(), Optional.empty());
+            return new Loaded(held, List.of(), List.of(), List.of(), Optional.empty(), Optional.empty());
         }
         tables.expectLayout(table.id(), held.getDefinition(), news.getPartsList());
         return new Loaded(
                 held,
                 news.getPartsList(),
-                SnapshotPacking.snapshots(news),
+                news.getPackedSnapshotsList(), news.getSnapshotsList(),
                 news.hasRendering() ? Optional.of(news.getRendering()) : Optional.empty(),
                 news.hasEncodedFiles()
                         ? Optional.of(new NewestFiles(news.getFilesAfter(), news.getEncodedFiles()))

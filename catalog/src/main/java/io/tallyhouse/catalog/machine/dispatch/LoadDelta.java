@@ -1,12 +1,13 @@
 package io.tallyhouse.catalog.machine.dispatch;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.machine.files.ChangeListing;
 import io.tallyhouse.catalog.machine.files.TableView;
 import io.tallyhouse.catalog.machine.retention.DefinitionVersions;
 import io.tallyhouse.catalog.machine.retention.RenderingRows;
 import io.tallyhouse.catalog.machine.retention.SnapshotHistory;
-import io.tallyhouse.catalog.protocol.SnapshotPacking;
+import io.tallyhouse.data.history.SnapshotPacker;
 import io.tallyhouse.catalog.protocol.tables.HoldRequest;
 import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.model.catalog.ChangeScan;
@@ -47,11 +48,9 @@ final class LoadDelta {
         if (known.getSnapshotId() < heldId) {
             int unknown = (int) Math.min(MAX_SNAPSHOTS, heldId - known.getSnapshotId());
             List<ByteString> snapshots = SnapshotHistory.page(table, known.getSnapshotId(), unknown);
-            if (hold.getTakesPacked()) {
-                SnapshotPacking.add(snapshots, reply);
-            } else {
-                reply.addAllSnapshots(snapshots);
-            }
+            int packed = hold.getTakesPacked() ? SnapshotPacker.packedAmong(snapshots.size()) : 0;
+            addPacked(snapshots.subList(0, packed), reply);
+            reply.addAllSnapshots(snapshots.subList(packed, snapshots.size()));
             Rendering rendering = RenderingRows.latest(table, known.getRenderingName(), heldId);
             reply.setRendering(
                     rendering != null
@@ -62,6 +61,16 @@ final class LoadDelta {
             // Whoever has loaded the table before, and has read no list, probably only watches it.
             if (known.getWantsFiles() && (rendering != null || known.getSnapshotId() == 0)) {
                 addNewestFiles(table, heldId, rendering, reply);
+            }
+        }
+    }
+
+    /** On its way to another node a reply is signed twice and copied about six times, ahead of the commits on its connection. */
+    private static void addPacked(List<ByteString> snapshots, TableReply.Builder reply) {
+        if (!snapshots.isEmpty()) {
+            SnapshotPacker packer = new SnapshotPacker();
+            for (List<ByteString> block : Lists.partition(snapshots, SnapshotPacker.BLOCK_SNAPSHOTS)) {
+                reply.addPackedSnapshots(packer.pack(block));
             }
         }
     }

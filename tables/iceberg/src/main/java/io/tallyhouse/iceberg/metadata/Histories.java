@@ -71,7 +71,7 @@ public final class Histories {
             TableVersion version,
             Definition definition,
             List<Long> restorePoints,
-            List<ListedSnapshot> atHand) {
+            SnapshotLine atHand) {
         if (version.snapshotId() == 0) {
             return NONE;
         }
@@ -124,39 +124,27 @@ public final class Histories {
     }
 
     private SnapshotLine line(
-            TableEra key, IdLine ids, History known, long first, long last, List<ListedSnapshot> atHand) {
+            TableEra key, IdLine ids, History known, long first, long last, SnapshotLine atHand) {
         SnapshotLine line = known.floor() <= first ? known.line().within(first, last) : SnapshotLine.EMPTY;
         long next = ids.next(line.isEmpty() ? first - 1 : line.getLast().id());
         while (next <= last) {
-            List<ListedSnapshot> page = page(key, next, last, atHand);
-            if (page.isEmpty() || page.getFirst().id() > last) {
+            SnapshotLine page = page(key, next, last, atHand);
+            if (page.isEmpty() || page.firstId() > last) {
                 return SnapshotLine.unpacked(List.of(fetch(key, last)));
             }
-            SnapshotLine before = page.getFirst().id() > next ? SnapshotLine.EMPTY : line;
-            line = before.plus(within(page, next, last)).fitting(maxLineBytes);
+            SnapshotLine before = page.firstId() > next ? SnapshotLine.EMPTY : line;
+            line = before.plus(page.within(next, last)).fitting(maxLineBytes);
             next = ids.next(line.getLast().id());
         }
         return line;
     }
 
-    private List<ListedSnapshot> page(TableEra key, long next, long last, List<ListedSnapshot> atHand) {
-        List<ListedSnapshot> page = within(atHand, next, last);
-        return !page.isEmpty() && page.getFirst().id() == next
+    private SnapshotLine page(TableEra key, long next, long last, SnapshotLine atHand) {
+        SnapshotLine page = atHand.within(next, last);
+        return !page.isEmpty() && page.firstId() == next
                 ? page
-                : SnapshotPages.list(tables.encodedSnapshots(
-                        TableRef.byId(key.table()), next - 1, (int) Math.min(PAGE, last - next + 1)));
-    }
-
-    private static List<ListedSnapshot> within(List<ListedSnapshot> line, long first, long last) {
-        int from = 0;
-        int to = line.size();
-        while (from < to && line.get(from).id() < first) {
-            from++;
-        }
-        while (from < to && line.get(to - 1).id() > last) {
-            to--;
-        }
-        return line.subList(from, to);
+                : SnapshotLine.unpacked(SnapshotPages.list(tables.encodedSnapshots(
+                        TableRef.byId(key.table()), next - 1, (int) Math.min(PAGE, last - next + 1))));
     }
 
     /** A tag that has been dropped since the definition was read may have lost its snapshot, and is left out. */

@@ -1,5 +1,9 @@
 package io.tallyhouse.iceberg.metadata;
 
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.catalog.PackedSnapshots;
+import io.tallyhouse.data.history.SnapshotPacker;
 import io.airlift.compress.lz4.Lz4Compressor;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import java.util.Arrays;
@@ -9,10 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Consecutive snapshots of a line, compressed, with the little that a request needs to know to pass over them. */
 @SuppressWarnings("EnumOrdinal") // It is only a place in an array in memory.
 final class PackedBlock {
-    /** Larger blocks compress better, but each reply unpacks and writes one at each end of the history. */
-    static final int SIZE = 64;
+    static final int SIZE = SnapshotPacker.BLOCK_SNAPSHOTS;
 
-    private static final int OVERHEAD_BYTES = 200 + SIZE * (Column.ALL.size() * Long.BYTES + Integer.BYTES);
+    private static final int OVERHEAD_BYTES = 300 + SIZE * (Column.ALL.size() * Long.BYTES + Integer.BYTES);
     private static final AtomicLong SERIALS = new AtomicLong();
 
     /** What can be read of a snapshot without unpacking it. */
@@ -34,29 +37,6 @@ final class PackedBlock {
         }
     }
 
-    /** It reuses its buffers, so it is for one thread. */
-    static final class Packer {
-        private final Lz4Compressor compressor = new Lz4Compressor();
-        private byte[] input = {};
-        private byte[] output = {};
-
-        PackedBlock pack(List<ListedSnapshot> snapshots) {
-            int size = 0;
-            for (ListedSnapshot snapshot : snapshots) {
-                if (snapshot.length() > input.length - size) {
-                    input = Arrays.copyOf(input, Math.max(16 << 10, 2 * size + snapshot.length()));
-                }
-                System.arraycopy(snapshot.bytes(), snapshot.offset(), input, size, snapshot.length());
-                size += snapshot.length();
-            }
-            if (output.length < compressor.maxCompressedLength(size)) {
-                output = new byte[compressor.maxCompressedLength(input.length)];
-            }
-            int packed = compressor.compress(input, 0, size, output, 0, output.length);
-            return new PackedBlock(snapshots, Arrays.copyOf(output, packed));
-        }
-    }
-
     /** No other block has it, not even one of the same snapshots. */
     final long serial = SERIALS.incrementAndGet();
 
@@ -72,10 +52,9 @@ final class PackedBlock {
     final long shownBytes;
 
     private final long[] columns = new long[Column.ALL.size() * SIZE];
-    private final int[] lengths = new int[SIZE];
-    private final byte[] packed;
+    private final PackedSnapshots packed;
 
-    private PackedBlock(List<ListedSnapshot> snapshots, byte[] packed) {
+    PackedBlock(List<ListedSnapshot> snapshots, PackedSnapshots packed) {
         this.packed = packed;
         lastId = snapshots.getLast().id();
         parentId = snapshots.getFirst().parentId();
@@ -89,7 +68,7 @@ final class PackedBlock {
             for (Column column : Column.ALL) {
                 columns[column.ordinal() * SIZE + index] = column.of(snapshot);
             }
-            lengths[index] = snapshot.length();
+            
             isPlain &= snapshot.lineage().restoredId().isEmpty()
                     && snapshot.parentId() == idBefore
                     && (index == 0 || snapshot.shownParent() == get(Column.SHOWN_ID, index - 1));
@@ -102,10 +81,12 @@ final class PackedBlock {
         shownBytes = bytes;
     }
 
+    static PackedBlock pack(List<ListedSnapshot> snapshots, SnapshotPacker packer) {
+        return new PackedBlock(snapshots, packer.pack(Lists.transform(snapshots, snapshot -> UnsafeByteOperations.unsafeWrap(snapshot.bytes(), snapshot.offset(), snapshot.length()))));
+    }
+
     List<ListedSnapshot> unpack() {
-        byte[] bytes = new byte[Arrays.stream(lengths).sum()];
-        new Lz4Decompressor().decompress(packed, 0, packed.length, bytes, 0, bytes.length);
-        return SnapshotPages.list(bytes, lengths);
+        return SnapshotPages.list(packed);
     }
 
     long get(Column column, int index) {
@@ -113,6 +94,6 @@ final class PackedBlock {
     }
 
     long weightBytes() {
-        return OVERHEAD_BYTES + (long) packed.length;
+        return OVERHEAD_BYTES + (long) packed.getLz4().size();
     }
 }

@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg.metadata;
 
+import io.tallyhouse.model.catalog.PackedSnapshots;
+import io.tallyhouse.data.history.SnapshotPacker;
 import static io.tallyhouse.iceberg.metadata.PackedBlock.SIZE;
 
 import io.tallyhouse.iceberg.metadata.PackedBlock.Column;
@@ -35,6 +37,21 @@ public final class SnapshotLine extends AbstractList<ListedSnapshot> implements 
 
     public static SnapshotLine unpacked(List<ListedSnapshot> snapshots) {
         return new SnapshotLine(List.of(), 0, snapshots);
+    }
+
+    /** Keeps the blocks as the shard packed them, and unpacked too, since the caller is about to show them. */
+    static SnapshotLine of(List<PackedSnapshots> packed, List<ListedSnapshot> newest) {
+        List<PackedBlock> blocks = new ArrayList<>(packed.size());
+        List<List<ListedSnapshot>> contents = new ArrayList<>(packed.size());
+        for (PackedSnapshots block : packed) {
+            contents.add(SnapshotPages.list(block));
+            blocks.add(new PackedBlock(contents.getLast(), block));
+        }
+        SnapshotLine line = new SnapshotLine(blocks, 0, newest);
+        for (int block = 0; block < blocks.size(); block++) {
+            line.opened.set(block, contents.get(block));
+        }
+        return line;
     }
 
     @Override
@@ -132,6 +149,9 @@ public final class SnapshotLine extends AbstractList<ListedSnapshot> implements 
 
     /** With these after its own. Their blocks stay unpacked, since the caller is about to show them. */
     SnapshotLine plus(List<ListedSnapshot> later) {
+        if (isEmpty() && later instanceof SnapshotLine ready && ready.newest.size() <= SIZE) {
+            return ready;
+        }
         List<ListedSnapshot> loose = new ArrayList<>(newest);
         loose.addAll(later);
         List<List<ListedSnapshot>> sealed = new ArrayList<>();
@@ -140,7 +160,8 @@ public final class SnapshotLine extends AbstractList<ListedSnapshot> implements 
         }
         List<PackedBlock> all = new ArrayList<>(blocks);
         if (!sealed.isEmpty()) {
-            sealed.stream().map(new PackedBlock.Packer()::pack).forEach(all::add);
+            SnapshotPacker packer = new SnapshotPacker();
+ sealed.forEach(block -> all.add(PackedBlock.pack(block, packer)));
         }
         SnapshotLine line = new SnapshotLine(all, skipped, loose.subList(sealed.size() * SIZE, loose.size()));
         for (int block = 0; block < all.size(); block++) {

@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg.metadata;
 
+import io.tallyhouse.model.catalog.PackedSnapshots;
+import io.tallyhouse.data.history.SnapshotPacker;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
@@ -55,14 +57,14 @@ final class SnapshotPages {
         return listed;
     }
 
-    /** Those that lie one after another in an array, which they keep. */
-    static List<ListedSnapshot> list(byte[] bytes, int[] lengths) {
-        List<ListedSnapshot> listed = new ArrayList<>(lengths.length);
+    static List<ListedSnapshot> list(PackedSnapshots packed) {
+        byte[] bytes = SnapshotPacker.unpack(packed);
+        List<ListedSnapshot> listed = new ArrayList<>(packed.getLengthsCount());
         SnapshotCursor cursor = new SnapshotCursor();
         int from = 0;
-        for (int length : lengths) {
-            listed.add(list(cursor, bytes, from, length));
-            from += length;
+        for (int index = 0; index < packed.getLengthsCount(); index++) {
+            listed.add(list(cursor, bytes, from, packed.getLengths(index)));
+            from += packed.getLengths(index);
         }
         return listed;
     }

@@ -37,7 +37,7 @@ public final class TableListings {
     }
 
     public TableListing of(TableId table, TableDescription now) {
-        return of(table, now, now.hasHeadSnapshot() ? List.of(ListedSnapshot.of(now.getHeadSnapshot())) : List.of());
+        return of(table, now, now.hasHeadSnapshot() ? SnapshotLine.unpacked(List.of(ListedSnapshot.of(now.getHeadSnapshot()))) : SnapshotLine.EMPTY);
     }
 
     /** Keeps what came with the hold of one snapshot. */
@@ -50,15 +50,15 @@ public final class TableListings {
     public TableListing of(TableId table, Pins.Loaded loaded) {
         TableEra era = TableEra.of(table, loaded.table().getDefinition());
         loaded.parts().forEach(part -> parts.remember(era, part));
-        return of(table, loaded.table(), SnapshotPages.list(loaded.snapshots()));
+        return of(table, loaded.table(), SnapshotLine.of(loaded.packed(), SnapshotPages.list(loaded.snapshots())));
     }
 
     /** Without restore points, which a version does not decide. */
     public TableListing of(TableId table, TableVersion version, Definition definition, List<Snapshot> writerMarkers) {
-        return of(table, version, definition, writerMarkers, List.of(), List.of());
+        return of(table, version, definition, writerMarkers, List.of(), SnapshotLine.EMPTY);
     }
 
-    private TableListing of(TableId table, TableDescription now, List<ListedSnapshot> atHand) {
+    private TableListing of(TableId table, TableDescription now, SnapshotLine atHand) {
         return of(
                 table,
                 TableVersion.of(now.getHead()),
@@ -74,7 +74,7 @@ public final class TableListings {
             Definition definition,
             List<Snapshot> writerMarkers,
             List<Long> restorePoints,
-            List<ListedSnapshot> atHand) {
+            SnapshotLine atHand) {
         TableEra era = TableEra.of(table, definition);
         Histories.History history = histories.of(table, version, definition, restorePoints, atHand);
         Map<Integer, String> schemas = parts.get(era, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList());

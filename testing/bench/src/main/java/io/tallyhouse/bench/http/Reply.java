@@ -1,5 +1,8 @@
 package io.tallyhouse.bench.http;
 
+import com.google.common.io.ByteStreams;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -42,7 +45,14 @@ public record Reply(
             return body;
         }
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(body), Math.max(1, body.length))) {
-            return in.readAllBytes();
+            // The trailer has the length, which spares copying a history of 600 KB twice.
+            int length = ByteBuffer.wrap(body).order(ByteOrder.LITTLE_ENDIAN).getInt(body.length - Integer.BYTES);
+            byte[] content = new byte[length];
+            ByteStreams.readFully(in, content);
+            if (in.read() >= 0) {
+                throw new IOException("the reply is longer than its trailer says");
+            }
+            return content;
         } catch (IOException damaged) {
             throw new UncheckedIOException(damaged);
         }
