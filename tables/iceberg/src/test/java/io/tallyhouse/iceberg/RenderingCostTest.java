@@ -103,6 +103,18 @@ class RenderingCostTest {
     }
 
     @Test
+    void norIfItsJobTakesMinutes() {
+        lake.append(table, 0);
+        List<String> calls = new CopyOnWriteArrayList<>();
+        Table engine = new BaseTable(new EngineOperations(countingNode(calls), lake.store, table), "engine");
+        EngineOperations.of(engine).beforeNextCommit(() -> lake.memory.advance(Duration.ofMinutes(10)));
+
+        engine.newAppend().appendFile(lake.dataFile(table, 1)).commit();
+
+        assertThat(calls).contains("commit").doesNotContain("describe", "encodedSnapshots");
+    }
+
+    @Test
     void norForTheManifestsThatItUploadedThroughTheSameNode() {
         List<String> calls = new CopyOnWriteArrayList<>();
         IcebergService node = countingNode(calls);

@@ -102,7 +102,7 @@ public final class TableCommitter {
 
     private Applied land(TableRef table, CommitRequest request, WriterPause pause) {
         // The shard checks the head and the definition that a snapshot was prepared for, so they may be a guess.
-        TableDescription now = holds.of(table.id())
+        TableDescription now = holds.guessFor(table.id())
                 .filter(held -> request.addsSnapshotOn(SnapshotIds.shown(
                         held.getHead().getSnapshotId(), held.getHead().getAlias())))
                 .orElseGet(() -> catalog.tables().describe(table));

@@ -28,7 +28,7 @@ public final class RecentHolds {
     private final Cache<Held, TableDescription> bySnapshot;
 
     public RecentHolds(Duration hold, LongSupplier nanos, long cacheBytes) {
-        newest = RecentlyUsed.cache(cacheBytes, moment(hold), nanos, RecentHolds::weight);
+        newest = RecentlyUsed.cache(cacheBytes, hold.dividedBy(MOMENTS_PER_HOLD), nanos, RecentHolds::weight);
         bySnapshot = RecentlyUsed.cache(cacheBytes, moment(hold), nanos, RecentHolds::weight);
     }
 
@@ -43,6 +43,11 @@ public final class RecentHolds {
     }
 
     public Optional<TableDescription> of(TableId table) {
+        return guessFor(table).flatMap(last -> at(table, last.getHead().getSnapshotId()));
+    }
+
+    /** It may be minutes old, as an engine's job takes. So it is only for a commit, whose shard checks it. */
+    public Optional<TableDescription> guessFor(TableId table) {
         return Optional.ofNullable(newest.getIfPresent(table));
     }
 
