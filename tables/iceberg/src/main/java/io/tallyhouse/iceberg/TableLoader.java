@@ -37,7 +37,7 @@ public final class TableLoader {
     private record Listed(TableEra era, long definitionVersion, int schemaId, String noteName) {}
 
     private final Cache<TableId, Listed> listed =
-            Caffeine.newBuilder().maximumSize(LISTED_TABLES).build();
+            Caffeine.newBuilder().executor(Runnable::run).maximumSize(LISTED_TABLES).build();
     private final Catalog catalog;
     private final TableListings listings;
     private final ManifestLists lists;

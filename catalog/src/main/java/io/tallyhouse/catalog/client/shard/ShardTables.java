@@ -56,7 +56,7 @@ public final class ShardTables implements Tables {
 
     private final ShardClient shards;
 
-    /** Replies like the shard's, for the commits that may follow engines' loads. Caffeine would turn away what is used only once. */
+    /** Replies like the shard's, for the commits that may follow engines' loads. Caffeine would turn away what is used only once. Short work must only read it, which waits for no lock. */
     private final ConcurrentMap<TableId, TableReply> unparsedLayouts = CacheBuilder.newBuilder()
             .maximumWeight(UNPARSED_BYTES)
             .<TableId, TableReply>weigher((_, reply) -> 2 * reply.getSerializedSize() + 1000)
@@ -144,7 +144,7 @@ public final class ShardTables implements Tables {
         if (cached != null && cached.definition().getVersion() >= minVersion) {
             return cached;
         }
-        TableReply reply = Optional.ofNullable(unparsedLayouts.remove(table))
+        TableReply reply = Optional.ofNullable(unparsedLayouts.get(table))
                 .filter(brought -> brought.getDefinition().getVersion() >= minVersion)
                 .orElseGet(() -> shards.read(query(target(table)).setLayout(Nothing.getDefaultInstance())));
         Definition definition = reply.getDefinition();

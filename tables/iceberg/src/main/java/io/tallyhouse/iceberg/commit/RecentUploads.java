@@ -26,22 +26,12 @@ import java.util.function.Supplier;
  * whether the store still has one. The shard judges a receipt's age, as it does a native writer's.
  */
 public final class RecentUploads {
-    private static final int OVERHEAD_BYTES = 200;
-
-    private final Cache<String, ByteString> contents;
-    private final Cache<String, String> receipts;
+    private final NoteBox<ByteString> contents;
+    private final NoteBox<String> receipts;
 
     public RecentUploads(Duration life, LongSupplier nanos, long cacheBytes) {
-        contents = RecentlyUsed.cache(
-                3 * cacheBytes / 4,
-                life,
-                nanos,
-                (String key, ByteString content) -> OVERHEAD_BYTES + key.length() + content.size());
-        receipts = RecentlyUsed.cache(
-                cacheBytes / 4,
-                life,
-                nanos,
-                (String key, String receipt) -> OVERHEAD_BYTES + key.length() + receipt.length());
+        contents = new NoteBox<>(3 * cacheBytes / 4, life, nanos, ByteString::size);
+        receipts = new NoteBox<>(cacheBytes / 4, life, nanos, String::length);
     }
 
     public void note(String key, String receipt, ByteString content) {
@@ -53,7 +43,7 @@ public final class RecentUploads {
     }
 
     Optional<ByteString> takeContent(String key) {
-        return Optional.ofNullable(contents.asMap().remove(key));
+        return contents.take(key);
     }
 
     /** Those of the added files whose receipts spare the commit a look at the store. */
@@ -62,11 +52,9 @@ public final class RecentUploads {
         List<KnownUpload> known = new ArrayList<>();
         for (SnapshotDraft draft : drafts) {
             for (FileEntry file : draft.getAddList()) {
-                String receipt = receipts.asMap().remove(TablePaths.key(table, file.getPath()));
-                if (receipt != null) {
-                    KnownUploads.of(file, UploadReceipts.statementOf(receipt), layout, numbering)
-                            .ifPresent(known::add);
-                }
+                receipts.take(TablePaths.key(table, file.getPath()))
+                        .flatMap(receipt -> KnownUploads.of(file, UploadReceipts.statementOf(receipt), layout, numbering))
+                        .ifPresent(known::add);
             }
         }
         return known;
