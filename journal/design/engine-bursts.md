@@ -139,3 +139,5 @@ Two of the three nodes counted as congested for 25 to 42% of that time. **A cong
 - **The compilers take one to two cores through a fresh node's first bursts.**
 - **A reader whose credential may write still waits with the engines.** The benchmark's readers are such.
 - We did not find out why loads of the two largest tables failed at full size, nor time a flood of DDL beside the wider pool.
+
+[A later account of a visit](cost-of-a-visit.md) prices these.

@@ -1,11 +1,11 @@
 package io.tallyhouse.catalog.table;
 
-import io.tallyhouse.data.history.SnapshotPacker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.data.history.SnapshotPacker;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.KnownTable;
@@ -52,7 +52,9 @@ class LoadCostTest {
         int historyBytes = history.stream().mapToInt(ByteString::size).sum();
 
         Pins.Loaded loaded = load();
-        assertThat(loaded.packed().stream().map(block -> ByteString.copyFrom(SnapshotPacker.unpack(block))).reduce(ByteString::concat))
+        assertThat(loaded.packed().stream()
+                        .map(block -> ByteString.copyFrom(SnapshotPacker.unpack(block)))
+                        .reduce(ByteString::concat))
                 .isEqualTo(history.subList(0, 192).stream().reduce(ByteString::concat));
         assertThat(loaded.snapshots()).isEqualTo(history.subList(192, 200));
         assertThat(replyBytes.getLast()).isLessThan(historyBytes / 3);

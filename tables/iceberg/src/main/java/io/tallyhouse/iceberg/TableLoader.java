@@ -36,8 +36,10 @@ public final class TableLoader {
 
     private record Listed(TableEra era, long definitionVersion, int schemaId, String noteName) {}
 
-    private final Cache<TableId, Listed> listed =
-            Caffeine.newBuilder().executor(Runnable::run).maximumSize(LISTED_TABLES).build();
+    private final Cache<TableId, Listed> listed = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(LISTED_TABLES)
+            .build();
     private final Catalog catalog;
     private final TableListings listings;
     private final ManifestLists lists;

@@ -22,7 +22,8 @@ public interface Pins {
     record Loaded(
             TableDescription table,
             List<DefinitionPart> parts,
-            List<PackedSnapshots> packed, List<ByteString> snapshots,
+            List<PackedSnapshots> packed,
+            List<ByteString> snapshots,
             Optional<Rendering> rendering,
             Optional<NewestFiles> files) {}
 

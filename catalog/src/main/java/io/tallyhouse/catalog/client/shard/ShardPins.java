@@ -4,7 +4,6 @@ import static io.tallyhouse.catalog.client.shard.ShardClient.command;
 import static io.tallyhouse.catalog.client.shard.ShardClient.query;
 import static io.tallyhouse.catalog.client.shard.ShardClient.target;
 
-
 import io.tallyhouse.catalog.protocol.tables.HoldRequest;
 import io.tallyhouse.catalog.protocol.tables.TableCommand;
 import io.tallyhouse.catalog.protocol.tables.TableQuery;
@@ -155,7 +154,8 @@ public record ShardPins(
         return new Loaded(
                 held,
                 news.getPartsList(),
-                news.getPackedSnapshotsList(), news.getSnapshotsList(),
+                news.getPackedSnapshotsList(),
+                news.getSnapshotsList(),
                 news.hasRendering() ? Optional.of(news.getRendering()) : Optional.empty(),
                 news.hasEncodedFiles()
                         ? Optional.of(new NewestFiles(news.getFilesAfter(), news.getEncodedFiles()))

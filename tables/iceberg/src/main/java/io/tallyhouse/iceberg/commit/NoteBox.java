@@ -61,7 +61,9 @@ final class NoteBox<V> {
         long nowNanos = nanos.getAsLong();
         return generations.updateAndGet(both -> {
             Generation<V> newer = both.newer();
-            if (nowNanos - newer.beganNanos() > lifeNanos) { return new Both<>(new Generation<>(nowNanos), new Generation<>(nowNanos)); }
+            if (nowNanos - newer.beganNanos() > lifeNanos) {
+                return new Both<>(new Generation<>(nowNanos), new Generation<>(nowNanos));
+            }
             if (nowNanos - newer.beganNanos() > lifeNanos / 2) {
                 return new Both<>(new Generation<>(newer.beganNanos() + lifeNanos / 2), newer);
             }

@@ -1,11 +1,9 @@
 package io.tallyhouse.iceberg.commit;
 
 import com.google.common.base.Suppliers;
-import com.google.common.cache.Cache;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.data.columns.KnownUploads;
 import io.tallyhouse.data.columns.Numbering;
-import io.tallyhouse.iceberg.metadata.RecentlyUsed;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.KnownUpload;
@@ -53,7 +51,8 @@ public final class RecentUploads {
         for (SnapshotDraft draft : drafts) {
             for (FileEntry file : draft.getAddList()) {
                 receipts.take(TablePaths.key(table, file.getPath()))
-                        .flatMap(receipt -> KnownUploads.of(file, UploadReceipts.statementOf(receipt), layout, numbering))
+                        .flatMap(receipt ->
+                                KnownUploads.of(file, UploadReceipts.statementOf(receipt), layout, numbering))
                         .ifPresent(known::add);
             }
         }

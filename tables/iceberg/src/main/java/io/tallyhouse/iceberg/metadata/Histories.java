@@ -67,11 +67,7 @@ public final class Histories {
      * @param atHand consecutive snapshots that need not be read
      */
     History of(
-            TableId table,
-            TableVersion version,
-            Definition definition,
-            List<Long> restorePoints,
-            SnapshotLine atHand) {
+            TableId table, TableVersion version, Definition definition, List<Long> restorePoints, SnapshotLine atHand) {
         if (version.snapshotId() == 0) {
             return NONE;
         }
@@ -123,8 +119,7 @@ public final class Histories {
         return Objects.requireNonNullElse(cache.getIfPresent(key), NONE).closed();
     }
 
-    private SnapshotLine line(
-            TableEra key, IdLine ids, History known, long first, long last, SnapshotLine atHand) {
+    private SnapshotLine line(TableEra key, IdLine ids, History known, long first, long last, SnapshotLine atHand) {
         SnapshotLine line = known.floor() <= first ? known.line().within(first, last) : SnapshotLine.EMPTY;
         long next = ids.next(line.isEmpty() ? first - 1 : line.getLast().id());
         while (next <= last) {

@@ -1,12 +1,9 @@
 package io.tallyhouse.iceberg.metadata;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.collect.Lists;
-import io.tallyhouse.model.catalog.PackedSnapshots;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.data.history.SnapshotPacker;
-import io.airlift.compress.lz4.Lz4Compressor;
-import io.airlift.compress.lz4.Lz4Decompressor;
-import java.util.Arrays;
+import io.tallyhouse.model.catalog.PackedSnapshots;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -68,7 +65,7 @@ final class PackedBlock {
             for (Column column : Column.ALL) {
                 columns[column.ordinal() * SIZE + index] = column.of(snapshot);
             }
-            
+
             isPlain &= snapshot.lineage().restoredId().isEmpty()
                     && snapshot.parentId() == idBefore
                     && (index == 0 || snapshot.shownParent() == get(Column.SHOWN_ID, index - 1));
@@ -82,7 +79,12 @@ final class PackedBlock {
     }
 
     static PackedBlock pack(List<ListedSnapshot> snapshots, SnapshotPacker packer) {
-        return new PackedBlock(snapshots, packer.pack(Lists.transform(snapshots, snapshot -> UnsafeByteOperations.unsafeWrap(snapshot.bytes(), snapshot.offset(), snapshot.length()))));
+        return new PackedBlock(
+                snapshots,
+                packer.pack(Lists.transform(
+                        snapshots,
+                        snapshot -> UnsafeByteOperations.unsafeWrap(
+                                snapshot.bytes(), snapshot.offset(), snapshot.length()))));
     }
 
     List<ListedSnapshot> unpack() {

@@ -1,10 +1,10 @@
 package io.tallyhouse.iceberg.metadata;
 
-import io.tallyhouse.model.catalog.PackedSnapshots;
-import io.tallyhouse.data.history.SnapshotPacker;
 import static io.tallyhouse.iceberg.metadata.PackedBlock.SIZE;
 
+import io.tallyhouse.data.history.SnapshotPacker;
 import io.tallyhouse.iceberg.metadata.PackedBlock.Column;
+import io.tallyhouse.model.catalog.PackedSnapshots;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,7 +161,7 @@ public final class SnapshotLine extends AbstractList<ListedSnapshot> implements 
         List<PackedBlock> all = new ArrayList<>(blocks);
         if (!sealed.isEmpty()) {
             SnapshotPacker packer = new SnapshotPacker();
- sealed.forEach(block -> all.add(PackedBlock.pack(block, packer)));
+            sealed.forEach(block -> all.add(PackedBlock.pack(block, packer)));
         }
         SnapshotLine line = new SnapshotLine(all, skipped, loose.subList(sealed.size() * SIZE, loose.size()));
         for (int block = 0; block < all.size(); block++) {

@@ -1,9 +1,9 @@
 package io.tallyhouse.iceberg.metadata;
 
-import io.tallyhouse.model.catalog.PackedSnapshots;
-import io.tallyhouse.data.history.SnapshotPacker;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.data.history.SnapshotPacker;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.PackedSnapshots;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Totals;
 import java.lang.invoke.MethodHandles;

@@ -37,7 +37,12 @@ public final class TableListings {
     }
 
     public TableListing of(TableId table, TableDescription now) {
-        return of(table, now, now.hasHeadSnapshot() ? SnapshotLine.unpacked(List.of(ListedSnapshot.of(now.getHeadSnapshot()))) : SnapshotLine.EMPTY);
+        return of(
+                table,
+                now,
+                now.hasHeadSnapshot()
+                        ? SnapshotLine.unpacked(List.of(ListedSnapshot.of(now.getHeadSnapshot())))
+                        : SnapshotLine.EMPTY);
     }
 
     /** Keeps what came with the hold of one snapshot. */

@@ -11,7 +11,8 @@ class NoteBoxTest {
     private static final int NOTE_BYTES = 100_000;
 
     private final AtomicLong nanos = new AtomicLong();
-    private final NoteBox<Integer> box = new NoteBox<>(100L * NOTE_BYTES, Duration.ofNanos(100), nanos::get, _ -> NOTE_BYTES);
+    private final NoteBox<Integer> box =
+            new NoteBox<>(100L * NOTE_BYTES, Duration.ofNanos(100), nanos::get, _ -> NOTE_BYTES);
 
     @Test
     void aFullBoxKeepsTheNewestNotesWithinItsBytes() {
@@ -21,7 +22,9 @@ class NoteBoxTest {
                 .filter(note -> box.take("key" + note).isPresent())
                 .toArray();
 
-        assertThat(kept).hasSizeBetween(50, 100).containsExactly(IntStream.range(1020 - kept.length, 1020).toArray());
+        assertThat(kept)
+                .hasSizeBetween(50, 100)
+                .containsExactly(IntStream.range(1020 - kept.length, 1020).toArray());
     }
 
     @Test
