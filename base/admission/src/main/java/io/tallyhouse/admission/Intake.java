@@ -1,5 +1,6 @@
 package io.tallyhouse.admission;
 
+import java.util.function.Predicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tallyhouse.runtime.scheduler.FairQueue;
@@ -156,9 +157,21 @@ final class Intake {
 
     /** A line may always have an equal part of the window, or a few tenants' slow requests could hold all of it. */
     private boolean hasRoomFor(WorkLine line) {
-        int part = room() / (linesUnderWay.elementSet().size() + 1);
-        return (waiting.isEmpty() && hasRoomForWaiter())
-                || (linesUnderWay.count(line) < part && waiting.oldestOf(line) == null);
+        return (waiting.isEmpty() && hasRoomForWaiter()) || (isUnderItsPart(line) && waiting.oldestOf(line) == null);
+    }
+
+    private boolean isUnderItsPart(WorkLine line) {
+        return linesUnderWay.count(line) < part();
+    }
+
+    private int part() {
+        return room() / (linesUnderWay.elementSet().size() + 1);
+    }
+
+    /** Taking turns alone would hold a line of quick requests to the rate of another's slow ones. */
+    private @Nullable Ticket nextAmong(Predicate<WorkLine> lines) {
+        Ticket underItsPart = part() > 0 ? waiting.poll(lines.and(this::isUnderItsPart)) : null;
+        return underItsPart != null ? underItsPart : waiting.poll(lines);
     }
 
     /** A long burst of uploads congests a node too, and the commits that end its writes would then queue among them. */
@@ -172,9 +185,9 @@ final class Intake {
 
     private @Nullable Ticket nextWaiter() {
         if (othersWaiting > 0 && othersHaveRoom()) {
-            return waiting.poll(line -> !isUpload(line));
+            return nextAmong(line -> !isUpload(line));
         }
-        return hasRoomForWaiter() ? waiting.poll() : null;
+        return !waiting.isEmpty() && hasRoomForWaiter() ? nextAmong(_ -> true) : null;
     }
 
     private boolean holdsAll() {

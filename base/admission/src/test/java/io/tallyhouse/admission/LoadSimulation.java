@@ -70,6 +70,13 @@ final class LoadSimulation {
         return tallies;
     }
 
+    /** No time passes, and the others that are under way stay so. */
+    void endOnly(int requests) {
+        for (int ended = 0; ended < requests; ended++) {
+            answer(requireNonNull(running.poll()));
+        }
+    }
+
     Admission admission() {
         return node.admission();
     }

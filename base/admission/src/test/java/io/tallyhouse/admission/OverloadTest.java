@@ -102,6 +102,22 @@ class OverloadTest {
     }
 
     @Test
+    void quickRequestsAreNotHeldToTheRateOfAnotherTenantsSlowOnes() {
+        simulation.run(2, Map.of(1, 30_000));
+        Admission node = simulation.admission();
+        List<Pass> quick = Stream.generate(() -> node.admit(HONEST, Work.COMMIT, 500))
+                .limit(200)
+                .toList();
+        List<CompletableFuture<Void>> turns = quick.stream().map(Pass::turn).toList();
+        simulation.endOnly(60);
+
+        for (int commit = 0; commit < quick.size(); commit++) {
+            assertThat(turns.get(commit)).as("commit %d", commit).isDone();
+            quick.get(commit).finish(Pass.Outcome.DONE, 0);
+        }
+    }
+
+    @Test
     void aBurstWaitsAndIsNotRefused() {
         Map<Integer, Tally> burst = simulation.run(1, Map.of(1, 19_000));
         Map<Integer, Tally> after = simulation.run(2, Map.of(HONEST, 20));

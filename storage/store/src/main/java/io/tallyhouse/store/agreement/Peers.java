@@ -1,5 +1,6 @@
 package io.tallyhouse.store.agreement;
 
+import java.util.concurrent.Executor;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
@@ -92,7 +93,18 @@ public final class Peers {
     }
 
     public CompletableFuture<Response> call(String node, Request request) {
-        return node.equals(self()) ? answer(node, request) : callOther(node, request, request.toByteString());
+        return node.equals(self()) ? callSelf(request) : callOther(node, request, request.toByteString());
+    }
+
+    /** Every upload needs the lock that a promise or a vote takes, and a virtual thread may be long work, which can lose its core. */
+    private CompletableFuture<Response> callSelf(Request request) {
+        Executor relay = Thread.currentThread().isVirtual() && (request.hasAccept() || request.hasPrepare())
+                ? transport.threadOf(Service.STORE_WRITES).orElse(null)
+                : null;
+        if (relay == null) {
+            return answer(self(), request);
+        }
+        return CompletableFuture.completedFuture(request).thenComposeAsync(own -> answer(self(), own), relay);
     }
 
     /** For a request that goes to several nodes, and is encoded once. */
