@@ -54,14 +54,14 @@ The second run also had 12 and 5 uploads at a time, and a number that followed t
 - **Uploads are paced whenever the node has other requests.** A sixth of the window may be under way, or 1.5 times the recent mean if that is more, so steady traffic never queues. From 0.25 to 0.75 s of a queue, that widens to the whole window. By itself it cut the p99 by 2.6 times, and the whole write's not at all.
 - **The S3 port's loops and the store's relay and writer run at nice 5** while long work has its low priority. That cut it by 1.6 to 2 times more. **It cost the whole write,** whose p99 nearly doubled on these cores. Raising the commit's threads gains the same, but needs a privilege.
 - **A paced queue is not congestion, and neither is one pause.** Congestion used to end the pacing, and long work's standing back, just when a tick was long. Standing back now depends only on its own budget, of 0.4 s at a time and half of all time.
-- **Refusals need a queue that has been long for a second.** One that had merely not emptied was enough, so a tick that met the last one's tail was refused beside idle cores.
+- **Refusals need a queue that has been long for a second.** One that had merely not emptied was enough, so a tick that met the last one's tail was refused beside idle cores. It must also hold half a second of work, and not a tenth: a refusal costs its client a second, and light tenants pass the queue anyway.
 
 Only unit tests show the last two, since our ticks were too short to congest a node.
 
 ## Wrong guesses
 
 - We expected much from the rule for overruns. On crowded cores a slice of 1 ms lasts over 2 ms, so the pool starts ever more of them: 11 low threads waited for a core in a burst. A longer limit gained nothing, and we left it.
-- We thought of dropping the low priority, since a starved thread held up two safepoints for 179 and 246 ms. Without it, bursts were twice as bad.
+- We thought of dropping the low priority, since two safepoints waited 179 and 246 ms for a thread, presumably a starved one. Without it, bursts were twice as bad.
 - We did not lower the compilers. It gained nothing more, and a fresh node needs them.
 - Reads copy the rows that are not yet stored, under the applier's lock. That is at most about 96 rows. In 35 s of a profile, appliers waited 65 ms in all for that lock to store rows, and 14 ms at the longest, so we left it.
 

@@ -27,6 +27,8 @@ final class Intake {
 
     /** Refusals aim at having this much of the node's work waiting. */
     private static final long AIMED_NANOS = 50_000_000;
+    /** They begin only beyond this much, since a refusal costs its client a second. */
+    private static final long BEARABLE_NANOS = 500_000_000;
     /** With so few waiting, the cause of the delay is not their number. */
     private static final int LEAST_AIM = 256;
 
@@ -146,7 +148,7 @@ final class Intake {
     /** A burst may be as large as can be served in a second, even if it finds a few of the last one still waiting. */
     private boolean isUnbearable(boolean hasLasted) {
         if (hasLasted) {
-            return waiting.size() > 2 * aim();
+            return waiting.size() > Math.max(2.0 * LEAST_AIM, window.endedIn(BEARABLE_NANOS));
         }
         double most = window.endedIn(BURST_NANOS);
         double mostOfOne =

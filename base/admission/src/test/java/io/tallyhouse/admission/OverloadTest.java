@@ -118,6 +118,16 @@ class OverloadTest {
     }
 
     @Test
+    void aNodeThatIsAMomentBehindRefusesNobody() {
+        simulation.run(1, Map.of(1, 13_000));
+
+        Map<Integer, Tally> behind = simulation.run(3, Map.of(1, 9980, HONEST, 20));
+
+        assertThat(behind.get(1).refused).isZero();
+        assertThat(behind.get(HONEST).longestMs).isLessThanOrEqualTo(12);
+    }
+
+    @Test
     void aBurstWaitsAndIsNotRefused() {
         Map<Integer, Tally> burst = simulation.run(1, Map.of(1, 19_000));
         Map<Integer, Tally> after = simulation.run(2, Map.of(HONEST, 20));
