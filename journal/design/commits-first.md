@@ -56,7 +56,9 @@ The second run also had 12 and 5 uploads at a time, and a number that followed t
 - **A paced queue is not congestion, and neither is one pause.** Congestion used to end the pacing, and long work's standing back, just when a tick was long. Standing back now depends only on its own budget, of 0.4 s at a time and half of all time.
 - **Refusals need a queue that has been long for a second.** One that had merely not emptied was enough, so a tick that met the last one's tail was refused beside idle cores. It must also hold half a second of work, and not a tenth: a refusal costs its client a second, and light tenants pass the queue anyway.
 
-Only unit tests show the last two, since our ticks were too short to congest a node.
+- **A tenant whose commits wait at the door has one upload under way.** On fresh and overloaded nodes commits waited over a second, while their own tenant's uploads made more of them. Holding everyone's uploads would let a flood of commits starve other tenants.
+
+Only unit tests show the last three, since our ticks were too short to congest a node.
 
 ## Wrong guesses
 

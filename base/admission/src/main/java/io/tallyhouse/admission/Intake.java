@@ -1,6 +1,5 @@
 package io.tallyhouse.admission;
 
-import java.util.function.Predicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tallyhouse.runtime.scheduler.FairQueue;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +61,8 @@ final class Intake {
     private final Multiset<WorkLine> linesUnderWay = HashMultiset.create();
     private final Scheduler scheduler;
     private int uploadsUnderWay;
-    /** Those that are not uploads. */
-    private int othersWaiting;
+    /** The tenants of those that are not uploads. */
+    private final Multiset<Integer> othersWaiting = HashMultiset.create();
     /** A wave has come. It takes late replies to prove congestion, and by then all of the wave would have begun. */
     private boolean isSwamped;
 
@@ -95,12 +95,12 @@ final class Intake {
         if (!ticket.isUpload) {
             pace.sawOther(nowNanos);
         }
-        boolean mayWait = ticket.isUpload || (holdsAll() && !(othersWaiting == 0 && othersHaveRoom()));
+        boolean mayWait = ticket.isUpload || (holdsAll() && !(othersWaiting.isEmpty() && othersHaveRoom()));
         if (mayWait && !hasRoomFor(ticket.line)) {
             formedAtNanos = waiting.isEmpty() ? nowNanos : formedAtNanos;
             waiting.add(ticket.line, ticket);
             waitingTenants.add(tenant);
-            othersWaiting += ticket.isUpload ? 0 : 1;
+            othersWaiting.add(tenant, ticket.isUpload ? 0 : 1);
         } else {
             begin(ticket, nowNanos);
             ticket.turn.complete(null);
@@ -126,10 +126,10 @@ final class Intake {
                 end(underWay.getFirst());
             }
             long lastedNanos = waiting.isEmpty() ? 0 : nowNanos - formedAtNanos;
-            isSwamped = (isSwamped && othersWaiting > 0)
+            isSwamped = (isSwamped && !othersWaiting.isEmpty())
                     || (underWay.size() - uploadsUnderWay > WINDOWS_IN_A_WAVE * window.size() && window.isSlowing());
             pace.tick(uploadsUnderWay, lastedNanos, nowNanos);
-            window.tick(lastedNanos, pace.isHoldingBack() && othersWaiting == 0, nowNanos);
+            window.tick(lastedNanos, pace.isHoldingBack() && othersWaiting.isEmpty(), nowNanos);
             shortAtNanos = waiting.size() > aim() ? shortAtNanos : nowNanos;
             isRefusing = isRefusing ? !waiting.isEmpty() : isUnbearable(nowNanos - shortAtNanos > BURST_NANOS);
             countStandingBack(nowNanos);
@@ -159,7 +159,13 @@ final class Intake {
 
     /** A line may always have an equal part of the window, or a few tenants' slow requests could hold all of it. */
     private boolean hasRoomFor(WorkLine line) {
-        return (waiting.isEmpty() && hasRoomForWaiter()) || (isUnderItsPart(line) && waiting.oldestOf(line) == null);
+        return (waiting.isEmpty() && hasRoomForWaiter())
+                || (isUnderItsPart(line) && addsToNoBacklog(line) && waiting.oldestOf(line) == null);
+    }
+
+    /** Each upload comes back as a commit, so a tenant whose commits wait has only one under way. */
+    private boolean addsToNoBacklog(WorkLine line) {
+        return !(isUpload(line) && othersWaiting.contains(line.tenant()) && linesUnderWay.contains(line));
     }
 
     private boolean isUnderItsPart(WorkLine line) {
@@ -186,10 +192,10 @@ final class Intake {
     }
 
     private @Nullable Ticket nextWaiter() {
-        if (othersWaiting > 0 && othersHaveRoom()) {
+        if (!othersWaiting.isEmpty() && othersHaveRoom()) {
             return nextAmong(line -> !isUpload(line));
         }
-        return !waiting.isEmpty() && hasRoomForWaiter() ? nextAmong(_ -> true) : null;
+        return !waiting.isEmpty() && hasRoomForWaiter() ? nextAmong(this::addsToNoBacklog) : null;
     }
 
     private boolean holdsAll() {
@@ -224,7 +230,7 @@ final class Intake {
             for (Ticket next = nextWaiter(); next != null; next = nextWaiter()) {
                 waiting.charge(next.line, 1);
                 waitingTenants.remove(next.line.tenant());
-                othersWaiting -= next.isUpload ? 0 : 1;
+                othersWaiting.remove(next.line.tenant(), next.isUpload ? 0 : 1);
                 if (!next.hasLeft) {
                     begin(next, nowNanos);
                     begun.add(next);

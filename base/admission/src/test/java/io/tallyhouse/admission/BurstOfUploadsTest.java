@@ -71,6 +71,21 @@ class BurstOfUploadsTest {
         assertThat(node.scheduler().status().places()).isGreaterThan(1);
     }
 
+    @Test
+    void onACongestedNodeATenantsCommitsGoBeforeItsOwnUploads() {
+        upload(1500);
+        serve(80, 16);
+        List<CompletableFuture<Void>> commits = turnsOfCommits(2000);
+        List<CompletableFuture<Void>> uploads = turnsOf(Work.UPLOAD, 2000);
+
+        while (!underWay.isEmpty()) {
+            underWay.remove().finish(Pass.Outcome.DONE, 0);
+        }
+
+        assertThat(commits.getLast()).isNotDone();
+        assertThat(uploads).filteredOn(CompletableFuture::isDone).hasSize(1);
+    }
+
     private void upload(int files) {
         for (int file = 0; file < files; file++) {
             Pass pass = node.admission().admit(1 + file % WRITERS, Work.UPLOAD, 5000);
@@ -96,8 +111,12 @@ class BurstOfUploadsTest {
     }
 
     private List<CompletableFuture<Void>> turnsOfCommits(int count) {
-        return Stream.generate(() ->
-                        node.admission().admit(COMMITTER, Work.COMMIT, 500).turn())
+        return turnsOf(Work.COMMIT, count);
+    }
+
+    private List<CompletableFuture<Void>> turnsOf(Work work, int count) {
+        return Stream.generate(
+                        () -> node.admission().admit(COMMITTER, work, 500).turn())
                 .limit(count)
                 .toList();
     }

@@ -1,6 +1,5 @@
 package io.tallyhouse.store.agreement;
 
-import java.util.concurrent.Executor;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;

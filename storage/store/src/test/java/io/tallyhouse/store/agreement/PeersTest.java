@@ -26,9 +26,11 @@ class PeersTest {
                 voter.complete(Thread.currentThread());
                 return CompletableFuture.completedFuture(Response.getDefaultInstance());
             });
-            Request vote = Request.newBuilder().setAccept(Accept.getDefaultInstance()).build();
+            Request vote =
+                    Request.newBuilder().setAccept(Accept.getDefaultInstance()).build();
 
-            CompletableFuture.supplyAsync(() -> peers.call("a", vote).join(), Thread::startVirtualThread).join();
+            CompletableFuture.supplyAsync(() -> peers.call("a", vote).join(), Thread::startVirtualThread)
+                    .join();
 
             assertThat(voter.join().getName()).startsWith("store-relay");
         }
