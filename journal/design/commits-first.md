@@ -53,7 +53,7 @@ The second run also had 12 and 5 uploads at a time, and a number that followed t
 
 - **Uploads are paced whenever the node has other requests.** A sixth of the window may be under way, or 1.5 times the recent mean if that is more, so steady traffic never queues. From 0.25 to 0.75 s of a queue, that widens to the whole window. By itself it cut the p99 by 2.6 times, and the whole write's not at all.
 - **The S3 port's loops and the store's relay and writer run at nice 5** while long work has its low priority. That cut it by 1.6 to 2 times more. **It cost the whole write,** whose p99 nearly doubled on these cores. Raising the commit's threads gains the same, but needs a privilege.
-- **A paced queue is not congestion, and neither is one pause.** Congestion used to end the pacing, and long work's standing back, just when a tick was long. Standing back now depends only on its own budget, of 0.4 s at a time and half of all time.
+- **A paced queue is not congestion, and neither is one pause.** Congestion used to end the pacing, and long work's standing back, just when a tick was long. Standing back now depends only on its own budget, of 0.16 s at a time and half of all time. It is that short since a paced tick lasts longer: with no standing back at all, commits were hardly slower, and a burst drained about a third faster.
 - **Refusals need a queue that has been long for a second.** One that had merely not emptied was enough, so a tick that met the last one's tail was refused beside idle cores. It must also hold half a second of work, and not a tenth: a refusal costs its client a second, and light tenants pass the queue anyway.
 
 - **A tenant whose commits wait at the door has one upload under way.** On fresh and overloaded nodes commits waited over a second, while their own tenant's uploads made more of them. Holding everyone's uploads would let a flood of commits starve other tenants.

@@ -57,3 +57,20 @@ Once the writer of decoded files was timed again, the rolling upgrade's test fai
 That release starts its child only when a file needs it. A client that resent a posted file after 500 ms might hide the wait. The wait comes only if that node gets the table's posts before it is rolled forward again.
 We infer the cause from the phase and the length, since no log says when a child started. For a while the test allowed that one wait.
 The client now [sends a small posted file to one other node after 500 ms](a-dead-node.md#the-client), and the test again allows no wait of over 1 s.
+
+## Full load from the first second
+
+    tallyhouse bench mixed --history-every 2000 --warm-up 1 --rate 1300 --seconds 15
+
+Each row is one run on 14 cores of a busy machine. That load is more than these cores carry while they are cold. A cell has the commits' p50 and p99 in ms.
+
+| | cores stolen | writes refused | first 5 s | second 5 s | third 5 s |
+|---|---|---|---|---|---|
+| 0.6.0 | 0.88 | 1,670 | 611; missed | 349; missed | 125; missed |
+| with [paced uploads](commits-first.md) | 0.30 | 868 | 166; missed | 63; missed | 26; 187 |
+
+The nodes' own threads took about 5 ms a write, and the compilers 2.3 to 3.5 cores more. In a third run each node had other options. The usual ones, less inlining, and the first compiler alone used 11, 12 and 12 s of CPU in the first 5 s, beside 5.0, 3.9 and 1.1 s for compiling.
+So cold code is not much dearer than the first compiler's best, and the second compiler's own work is most of what a fresh node has in excess. We tried it at nice 10, in turns of a second, in two runs at 1,200 a second. The commits' p99 was 713 and 587 ms with that, and 719 and 922 without, but its typical second was worse. We left it.
+
+A start of three nodes on seven cores took each 18 s of CPU, and its two children 5 more. The compilers had 42% of the samples, the main thread 18% with no part over 2%, and the rehearsal of a posted file 7%.
+We found nothing large to remove, and **the start is no cheaper than it was.**

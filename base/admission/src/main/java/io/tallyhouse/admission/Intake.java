@@ -23,7 +23,7 @@ final class Intake {
 
     private static final int CREDIT_REQUESTS = 8;
     /** Long work stands back for a burst, but for no more than this at a time, nor than half of all time. */
-    private static final long MOST_STANDING_BACK_NANOS = 400_000_000;
+    private static final long MOST_STANDING_BACK_NANOS = 160_000_000;
 
     /** Refusals aim at having this much of the node's work waiting. */
     private static final long AIMED_NANOS = 50_000_000;

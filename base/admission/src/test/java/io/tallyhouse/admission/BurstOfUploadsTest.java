@@ -61,13 +61,16 @@ class BurstOfUploadsTest {
     }
 
     @Test
-    void longWorkStandsBackEvenOnceTheBurstHasCongestedTheNodeButNotForLong() {
-        upload(2000);
+    void longWorkStandsBackEvenOnACongestedNodeButNotForLong() {
+        upload(90);
+        node.nanos().addAndGet(200_000_000);
+        serve(3, 30);
+        assertThat(turnsOfCommits(1000)).as("once congested").anyMatch(turn -> !turn.isDone());
 
-        serve(37, 10);
+        node.advanceMs(100);
         assertThat(node.scheduler().status().places()).isEqualTo(1);
 
-        serve(10, 10);
+        node.advanceMs(100);
         assertThat(node.scheduler().status().places()).isGreaterThan(1);
     }
 
