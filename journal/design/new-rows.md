@@ -23,7 +23,8 @@ A listing skips the files that were added up to the offset by seeking, and the m
 ## When the numbers cannot tell
 
 A restore, or a commit that swaps data files without vouching for their numbers, records its id in the table's row. A listing from an earlier offset is refused, and so is one from an id that a rebuild has skipped.
-This is coarse: an engine that rewrites only rows which the consumer already has stops it too. The finer rule would judge each rewritten file by its sequence number, but an engine's copy-on-write `UPDATE` gives no such bound.
+An engine's compaction changes no row, so its files get the highest number of those that it removes, and only an offset below that is refused. Its copy-on-write `UPDATE` gives no such bound.
+A consumer that lags could still be served from the snapshot before the compaction, while that is retained. We have not built that.
 
 ## Offsets
 
@@ -33,6 +34,20 @@ So the offsets are a short text that each snapshot inherits, and that a key in t
 `consumed()` becomes a constant before planning, because a subquery in its place prunes nothing. Keying offsets by UUID would let a source that was made again pass for a new one, and load everything twice. So a target with rows and no offset is an error.
 
 dbt's strategies stage new rows in a table, whose commit would be the one to move the offset. The strategy `new_rows` therefore puts the model's query into one `INSERT` or `MERGE`.
+
+## Proving that a statement takes the new rows
+
+Release 0.6.0 asked only that the statement read the source. A bare column could then bind to a joined table, and the offset moved past rows that nobody had seen.
+
+| option | verdict |
+|---|---|
+| require that the source's numbers are read | It passes `consumed() - 1`, an upper bound and a `LIMIT`. |
+| look at the filter that DuckDB pushes into the scan | The optimizer may push it down or not, and a `LIMIT` does not show there. |
+| list the bad forms | Upper bounds can be spelled in too many ways. |
+| follow the numbers through the syntax tree, and allow one form | Chosen: `NewRowsProof`. |
+
+The proof follows the column through subqueries and `WITH`, but not through views. Any other condition on the new rows' numbers is refused, even a harmless one, while ranking by them is allowed.
+It cannot know what a filter on other columns is meant for, so dbt's adapter itself turns `consumed()` off under `--empty`.
 
 ## A hidden column
 

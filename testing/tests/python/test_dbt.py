@@ -186,10 +186,13 @@ def test_a_retry_never_appends_what_the_failed_run_had_landed(project: Project) 
         "blind": (failing + ", pre_hook='select 1 -- {{ this }}'", one + " /* {{ this }} */"),
         "careful": (failing, one + " {% if is_incremental() %} except from {{ this }} {% endif %}"),
         "cleared": (failing + ", pre_hook='{{ clear() }}'", one),
+        "running": (failing + ", unique_key='id'", one + "{% if is_incremental() %} from {{ this }} {% endif %}"),
         "null_key": (failing + ", unique_key='key'", one + ", null::int as key"),
         "hidden": (failing + ", unique_key='id', incremental_predicates=['DBT_INTERNAL_DEST.id > 1']", one),
     }
     safe = {"keyed": (failing + ", unique_key='id'", one), "unlanded": ("materialized='incremental'", "from app.gate")}
+    watermark = "{% if is_incremental() %} where 1 >= (select max(id) from {{ this }}) {% endif %}"
+    safe["watermarked"] = (failing + ", unique_key='id'", one + watermark)
     for name, (config, query) in (doubtful | safe).items():
         project.model(name, config, query)
     names = [*doubtful, *safe]
@@ -349,6 +352,26 @@ def test_a_model_of_new_rows_takes_each_once_and_rounds_none(project: Project) -
     assert "needs incremental_strategy='new_rows'" in output
     assert project.sql("FROM marts.whole ORDER BY ALL") == [[1, 0, None], [2, 2, 1]]
     assert project.sql("FROM marts.fraction") == [[1, 0]]
+
+
+def test_only_a_real_run_of_the_model_itself_moves_its_offset(project: Project) -> None:
+    config = "materialized='incremental', incremental_strategy='new_rows'"
+    fresh = "from app.events where _last_updated_sequence_number > consumed('app.events')"
+    total = f"select null::int as key, count(*) as n {fresh} {{% if is_incremental() %}} union all from {{{{ this }}}} {{% endif %}}"
+    project.model("total", config + ", unique_key='key'", f"select key, sum(n)::bigint as n from ({total}) group by 1")
+    project.model("tried", config, f"select user_id {fresh} and user_id in (select user_id from {{{{ source('app', 'events') }}}})")
+    hook = f"{{% if is_incremental() %}} delete from {{{{ this }}}} where user_id in (select user_id {fresh}) {{% endif %}}"
+    project.model("hooked", f'{config}, pre_hook="{hook}"', f"select user_id {fresh}")
+    project.post(1, visit=0)
+    project.dbt("run", "--select", "tried", "--empty")
+    project.dbt("run", "--select", "total", "tried", "hooked")
+    project.post(2, visit=0)
+
+    output = project.dbt("run", "--select", "total", "tried", "hooked", succeeds=False)
+
+    assert "A hook cannot write to hooked" in output
+    assert project.sql("FROM marts.total") == [[None, 2]]
+    assert project.sql("FROM marts.tried ORDER BY ALL") == [[1], [2]]
 
 
 def test_a_table_is_found_under_any_database_and_any_case_of_an_unquoted_name(project: Project) -> None:

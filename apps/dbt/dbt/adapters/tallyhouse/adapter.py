@@ -1,6 +1,7 @@
 """What dbt needs to know about Tallyhouse beyond the macros."""
 
 import os
+import threading
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import partial
@@ -10,11 +11,14 @@ from typing import Any, ClassVar
 
 import agate
 from dbt.adapters.base import BaseRelation, Column, available
+from dbt.adapters.contracts.connection import AdapterResponse
 from dbt.adapters.contracts.relation import ComponentName, Policy
 from dbt.adapters.events.logging import AdapterLogger
 from dbt.adapters.sql import SQLAdapter
+from dbt_common.clients.agate_helper import empty_table
 from dbt_common.exceptions import DbtRuntimeError
 
+from . import offsets
 from .connections import TallyhouseConnections
 from .landings import Landings
 
@@ -55,6 +59,31 @@ class TallyhouseAdapter(SQLAdapter):
         super().__init__(config, mp_context)
         # The configuration of `dbt debug` has no project.
         self._landings = Landings(Path(getattr(config, "project_root", "")), getattr(config, "target_path", ""))
+        self._hooks = threading.local()
+
+    @available.parse(lambda *_, **__: ("", empty_table()))
+    def execute(
+        self, sql: str, auto_begin: bool = False, fetch: bool = False, limit: int | None = None
+    ) -> tuple[AdapterResponse, agate.Table]:
+        model = getattr(self._hooks, "model", None)
+        if model and offsets.consumes(sql) and offsets.writes_to(sql, model):
+            raise DbtRuntimeError(
+                f"A hook cannot write to {model} with new_rows() or consumed(), since the model would then miss"
+                " those rows. To replace rows, give the model a unique_key."
+            )
+        if any(getattr(self.config.args, option, None) for option in ("empty", "sample")):
+            sql = offsets.consuming_nothing(sql)
+        return super().execute(sql, auto_begin, fetch, limit)
+
+    @available.parse_none
+    def note_hooks_of(self, model: str | None) -> None:
+        """Says which consuming model's hooks this thread runs, if any."""
+        self._hooks.model = model
+
+    def release_connection(self) -> None:
+        # A hook may have failed.
+        self._hooks.model = None
+        super().release_connection()
 
     @classmethod
     def date_function(cls) -> str:

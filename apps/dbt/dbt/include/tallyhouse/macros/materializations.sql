@@ -64,8 +64,10 @@
   {% if config.get('grants') %}
     {% do exceptions.raise_compiler_error("Tallyhouse keeps grants on credentials, so a model cannot have any") %}
   {% endif %}
+  {% do adapter.note_hooks_of(this.identifier if config.get('incremental_strategy') == 'new_rows' else none) %}
   {{ run_hooks(pre_hooks, inside_transaction=false) }}
   {{ run_hooks(pre_hooks, inside_transaction=true) }}
+  {% do adapter.note_hooks_of(none) %}
   {{ return(this.incorporate(type=type)) }}
 {% endmacro %}
 
@@ -84,8 +86,10 @@
 
 {% macro tallyhouse_finish_build(target) %}
   {% do persist_docs(target, model, for_columns=target.is_table) %}
+  {% do adapter.note_hooks_of(this.identifier if config.get('incremental_strategy') == 'new_rows' else none) %}
   {{ run_hooks(post_hooks, inside_transaction=true) }}
   {% do adapter.commit() %}
   {{ run_hooks(post_hooks, inside_transaction=false) }}
+  {% do adapter.note_hooks_of(none) %}
   {{ return({'relations': [target]}) }}
 {% endmacro %}

@@ -22,7 +22,7 @@
   {% if strategy in ('microbatch', 'new_rows') %}
     {{ return(true) }}
   {% elif strategy not in ('default', 'merge', 'delete+insert') or not key
-      or config.get('predicates') or config.get('incremental_predicates') %}
+      or config.get('predicates') or config.get('incremental_predicates') or tallyhouse_builds_on_itself() %}
     {{ return(false) }}
   {% endif %}
   {% set query %}
@@ -31,4 +31,12 @@
     limit 1
   {% endset %}
   {{ return(run_query(query) | length == 0) }}
+{% endmacro %}
+
+{# Its rows may then differ the second time, as a running total's do. Reading a watermark does no harm. #}
+{% macro tallyhouse_builds_on_itself() %}
+  {% set name = '(?:"?\\w+"?\\.)*"?' ~ modules.re.escape(this.identifier) ~ '(?!\\w)"?' %}
+  {% set watermark = '(?is)>=?\\s*[(]\\s*select\\b(?:(?!\\bfrom\\b).)*\\bfrom\\s+' ~ name ~ '\\s*[)]' %}
+  {% set own = '(?i)(?<!\\w)"?' ~ modules.re.escape(this.schema) ~ '"?\\.' ~ name %}
+  {{ return(modules.re.search(own, modules.re.sub(watermark, '', sql)) is not none) }}
 {% endmacro %}

@@ -51,7 +51,8 @@
       select distinct {% for part in keys %}{{ part }} as dbt_key_{{ loop.index }}, {% endfor %}false as dbt_is_new
       from dbt_made
     ) as DBT_INTERNAL_SOURCE
-    on {% for part in keys %}{{ ' and ' if not loop.first }}DBT_INTERNAL_DEST.{{ part }} = dbt_key_{{ loop.index }}{% endfor %}
+    on not dbt_is_new
+    {% for part in keys %} and DBT_INTERNAL_DEST.{{ part }} is not distinct from dbt_key_{{ loop.index }}{% endfor %}
     {% for predicate in args['incremental_predicates'] or [] %} and ({{ predicate }}) {% endfor %}
     when matched then delete
     when not matched and dbt_is_new then insert ({{ columns | join(', ') }}) values ({{ columns | join(', ') }})

@@ -10,6 +10,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.client.HomeBackups;
 import io.tallyhouse.catalog.client.metering.SqlMeter;
+import io.tallyhouse.catalog.client.names.Names;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.catalog.protocol.Metered;
 import io.tallyhouse.catalog.protocol.TenantAccount;
@@ -126,6 +127,26 @@ class MeteringTest {
         assertThat(cluster.lines(0, Integer.MAX_VALUE, 1, 10))
                 .extracting(line -> line.getAmounts().getEvents())
                 .containsExactly(400L, 20L);
+    }
+
+    @Test
+    void aStagedTableIsBilledOnlyOnceItHasAName() {
+        Names names = cluster.home.names();
+        List<TableId> racing = Stream.generate(
+                        () -> names.stage(acme, MemoryHome.name("t"), _ -> MemoryHome.definition(1), MemoryHome.NO_KEY))
+                .limit(2)
+                .toList();
+        racing.forEach(table -> cluster.append(table, 10, 100));
+
+        names.publish(acme, racing.getFirst(), MemoryHome.name("t"), MemoryHome.NO_KEY);
+
+        assertThat(cluster.invoice().getAmounts())
+                .isEqualTo(Amounts.newBuilder()
+                        .setCommits(1)
+                        .setEvents(10)
+                        .setIngestedBytes(100)
+                        .setGrowthBytes(100)
+                        .build());
     }
 
     @Test

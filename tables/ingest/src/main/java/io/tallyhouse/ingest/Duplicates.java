@@ -115,7 +115,7 @@ final class Duplicates {
         }
     }
 
-    private boolean appliesTo(WaitingPost post) {
+    boolean appliesTo(WaitingPost post) {
         return rule.isPresent() && post.post.options().dedupes();
     }
 

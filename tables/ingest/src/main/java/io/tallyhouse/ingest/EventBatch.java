@@ -78,7 +78,8 @@ record EventBatch(
             }
             try {
                 memory.beginPost();
-                EventRows rows = EventRows.read(post.post, columns, layout.defaultSpec(), memory::useInTurns);
+                EventRows rows = EventRows.read(
+                        post.post, columns, layout.defaultSpec(), memory::useInTurns, duplicates.appliesTo(post));
                 RequestKey key = KeptReceipts.keyToCommit(post, rows.receipt());
                 KeptReceipts.requireShort(key);
                 duplicates.requireRoomFor(post, rows.count());

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -133,6 +134,20 @@ class DuplicatesTest {
                 .isEqualTo(new Receipt(2, 2));
 
         assertThat(sender.send(table, events(1, 2))).isEqualTo(receipt(3, 1, 1));
+    }
+
+    @Test
+    void theIdsOfAPostDoNotMakeItTooLarge() {
+        StockTable wide = warehouse.createTable(
+                new Schema(IntStream.rangeClosed(1, 30)
+                        .mapToObj(id -> NestedField.optional(id, id == 1 ? "id" : "c" + id, Types.LongType.get()))
+                        .toList()),
+                PartitionSpec.unpartitioned(),
+                BY_ID);
+
+        assertThat(sender.send(wide, events(LongStream.range(0, 650_000).toArray()))
+                        .rows())
+                .isEqualTo(650_000);
     }
 
     @Test

@@ -7,6 +7,8 @@ import io.tallyhouse.model.Failure;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * How far a table has consumed others, as text of the form {@code SOURCE=SNAPSHOT,...}. A snapshot has its parent's unless its
@@ -36,6 +38,21 @@ public final class Offsets {
             offsets.put(entry.substring(0, sign), offset);
         }
         return offsets;
+    }
+
+    /** Offsets that are too long lose those of the sources that are gone. Any others are returned as they are. */
+    public static String fitted(String text, Predicate<String> isGone) {
+        return text.length() <= MAX_CHARS || text.length() > 2 * MAX_CHARS
+                ? text
+                : Splitter.on(',')
+                        .splitToStream(text)
+                        .filter(entry -> !isGone.test(entry.substring(0, Math.max(0, entry.indexOf('=')))))
+                        .collect(Collectors.joining(","));
+    }
+
+    public static boolean areTooLongIn(Commit commit) {
+        return commit.getSnapshotsCount() == 1
+                && commit.getSnapshots(0).getSummaryOrDefault(SET, "").length() > MAX_CHARS;
     }
 
     public static boolean areSetBy(Commit commit) {

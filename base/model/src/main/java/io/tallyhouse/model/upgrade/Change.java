@@ -72,6 +72,8 @@ public enum Change {
     WHOLE_CASCADES(Level.SEVEN, "dropping a namespace with all that is in it, or else nothing"),
     MENDED_STATISTICS(Level.SEVEN, "rewriting the files whose statistics their footers do not bear out"),
     STAGED_COLUMN_IDS(Level.SEVEN, "naming the columns of a COPY by their ids"),
+    BOUNDED_RENUMBERING(Level.SEVEN, "giving the rows that an engine compacts the highest of their numbers"),
+    METERED_WHEN_NAMED(Level.SEVEN, "metering a staged table only once it has a name"),
     ;
 
     private final Level level;

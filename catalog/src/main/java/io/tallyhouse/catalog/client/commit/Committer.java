@@ -236,6 +236,10 @@ public final class Committer implements Commits {
         TableProperties.requireLevel(commit.getDefinitionChange(), shards);
         if (commit.getKeepsRowNumbers() || Offsets.areSetBy(commit)) {
             shards.require(Change.ROW_NUMBERS);
+            if (Offsets.areTooLongIn(commit)) {
+                return steps.run(true, () -> new GoneSources(shards, table.id()).leftOutOf(commit))
+                        .thenCompose(fitted -> steps.begin(() -> landAttachedOrStored(table, fitted, steps)));
+            }
         }
         return commit.getUploadsOfOtherColumnsCount() > 0 && shards.has(Change.ONE_FOOTER_FOR_MANY)
                 ? samples.withMoreKnown(table.id(), commit, steps)

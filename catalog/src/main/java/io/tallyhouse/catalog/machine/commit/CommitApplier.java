@@ -37,6 +37,7 @@ import io.tallyhouse.model.catalog.FileTotals;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.Totals;
@@ -77,6 +78,7 @@ public final class CommitApplier {
     private final Map<String, LiveFile> checkedRemovals = new HashMap<>();
 
     private boolean hasRemovedData;
+    private long newestMixedNumber;
 
     private CommitApplier(TableEdit table, CommitHeader header, CommitSums sums, EntryWriter writer, YoungFiles young) {
         this.table = table;
@@ -86,6 +88,7 @@ public final class CommitApplier {
         sums.getAddedList().forEach(totals -> added.add(totals.toBuilder()));
         sums.getRemovedList().forEach(totals -> removed.add(totals.toBuilder()));
         this.columns = new ColumnSums(sums.getColumnsList());
+        this.newestMixedNumber = sums.getNewestMixedNumber();
         this.writer = writer;
         this.young = young;
     }
@@ -148,7 +151,8 @@ public final class CommitApplier {
     }
 
     CommitSums sums() {
-        CommitSums.Builder sums = CommitSums.newBuilder().addAllColumns(columns.toList());
+        CommitSums.Builder sums =
+                CommitSums.newBuilder().addAllColumns(columns.toList()).setNewestMixedNumber(newestMixedNumber);
         added.forEach(sums::addAdded);
         removed.forEach(sums::addRemoved);
         return sums.build();
@@ -188,6 +192,9 @@ public final class CommitApplier {
             return null;
         }
         checkedRemovals.put(path, live);
+        if (live.sketch().getKind() == FileKind.DATA && RowLineage.mixesNumbers(table, commit)) {
+            newestMixedNumber = Math.max(newestMixedNumber, RowNumbers.newest(live.sketch()));
+        }
         if (young == YoungFiles.SETTLE || !writer.isYoung(live.entry())) {
             columns.subtract(live.entry());
         }
@@ -227,7 +234,7 @@ public final class CommitApplier {
 
     private IncomingFile adding(FileChanges.Addition addition) {
         FileEntry.Builder named = entryFor(addition);
-        RowLineage.forgetForeignNumbers(commit, named);
+        RowLineage.forgetForeignNumbers(commit, named, newestMixedNumber);
         if (addition.hasAttached()) {
             AttachedName name = table.buffer.add(addition.getAttached());
             named.setPath(name.path(table.id)).setWriteId(name.writeId());
@@ -344,7 +351,8 @@ public final class CommitApplier {
         }
         RowLineage.passOnOffsets(table, draft, snapshot);
         hasRemovedData |= removes.getDataFiles() > 0;
-        RowLineage.noteRenumbering(table, header, snapshot.getId(), hasRemovedData && adds.getDataFiles() > 0);
+        RowLineage.noteRenumbering(
+                table, header, snapshot.getId(), hasRemovedData && adds.getDataFiles() > 0, newestMixedNumber);
         SnapshotRow.Builder row = SnapshotRow.newBuilder().setSnapshot(snapshot).setTimeMs(table.now.logTimeMs());
         RequestKeys.rememberWith(table, row, step == added.size() - 1 ? commit.getKeysList() : List.of());
         if (Commits.isEdit(commit, draft)) {

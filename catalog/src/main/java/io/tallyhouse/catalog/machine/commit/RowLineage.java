@@ -6,7 +6,9 @@ import io.tallyhouse.catalog.protocol.tables.CommitHeader;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Offsets;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.SnapshotDraft;
@@ -37,18 +39,32 @@ final class RowLineage {
         }
     }
 
-    /** An entry that comes from a backup or from before a restore has numbers of another history. */
-    static void forgetForeignNumbers(Commit commit, FileEntry.Builder file) {
+    /** Whether it only compacts files, and loses their rows' numbers. Those then all get the highest among them. */
+    static boolean mixesNumbers(TableView table, Commit commit) {
+        return commit.getSnapshotsCount() == 1
+                && commit.getSnapshots(0).getOperation() == Operation.REPLACE
+                && !commit.getKeepsRowNumbers()
+                && table.has(Change.BOUNDED_RENUMBERING);
+    }
+
+    /**
+     * An entry that comes from a backup or from before a restore has numbers of another history.
+     *
+     * @param newestMixed zero unless the commit mixes numbers
+     */
+    static void forgetForeignNumbers(Commit commit, FileEntry.Builder file, long newestMixed) {
         if (!commit.getKeepsRowNumbers()) {
-            file.clearStoredNumbers().clearNewestRowNumber();
+            file.clearStoredNumbers().setNewestRowNumber(file.getKind() == FileKind.DATA ? newestMixed : 0);
         }
     }
 
     /** @param mayCopy whether the commit has removed data files by this snapshot, which adds some */
-    static void noteRenumbering(TableEdit table, CommitHeader header, long snapshotId, boolean mayCopy) {
+    static void noteRenumbering(
+            TableEdit table, CommitHeader header, long snapshotId, boolean mayCopy, long newestMixed) {
         if ((header.getRestore() || (mayCopy && !header.getCommit().getKeepsRowNumbers()))
                 && table.has(Change.ROW_NUMBERS)) {
-            table.row.setLastRenumbering(snapshotId);
+            table.row.setLastRenumbering(
+                    newestMixed == 0 ? snapshotId : Math.max(table.row.getLastRenumbering(), newestMixed));
         }
     }
 

@@ -16,7 +16,7 @@ public record NewerRows(long afterSnapshot) implements FileChoice {
         }
         if (afterSnapshot < table.row.getLastRenumbering()) {
             throw Failure.INVALID.because(
-                    "cannot tell which rows came after snapshot %d, since snapshot %d restored or replaced the table, or rewrote rows without their numbers; read all rows again"
+                    "cannot tell which rows came after snapshot %d, since snapshot %d restored or replaced the table, or its rows were rewritten among older ones; read all rows again"
                             .formatted(afterSnapshot, table.row.getLastRenumbering()));
         }
         return new NewerRows(afterSnapshot);

@@ -8,12 +8,14 @@ import io.tallyhouse.catalog.machine.rows.RowKind;
 import io.tallyhouse.catalog.machine.rows.ScannedRow;
 import io.tallyhouse.catalog.machine.rows.TableMeters;
 import io.tallyhouse.catalog.machine.rows.TryAgain;
+import io.tallyhouse.catalog.protocol.Metered;
 import io.tallyhouse.catalog.protocol.metering.Amounts;
 import io.tallyhouse.catalog.protocol.tables.Policy;
 import io.tallyhouse.catalog.protocol.tables.TableRow;
 import io.tallyhouse.catalog.protocol.tables.Target;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.TableState;
 import io.tallyhouse.model.catalog.Totals;
 import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.replication.LogPosition;
@@ -98,6 +100,15 @@ public final class TableEdit extends TableView {
     /** Writes the table's row, and brings the shard's due queues, census and meter in line with it. */
     public void saveRow() {
         long growth = TableMeters.uncountedBytes(row);
+        if (head().getState() == TableState.STAGED && has(Change.METERED_WHEN_NAMED)) {
+            // One that loses the race for its name has never been the tenant's.
+            growth = 0;
+            row.setStagedUse(Metered.plus(row.getStagedUse(), used.build()));
+            used.clear();
+        } else if (row.hasStagedUse()) {
+            used.mergeFrom(isDropped() ? used.build() : Metered.plus(row.getStagedUse(), used.build()));
+            row.clearStagedUse();
+        }
         if ((growth != 0 || used.getCommits() > 0 || (row.hasUnsettled() && row.hasTombstone()))
                 && has(Change.METERING)) {
             TableMeters.count(this, before, used.setGrowthBytes(growth).build(), rows);

@@ -23,7 +23,7 @@ import org.apache.iceberg.StructLike;
 public final class EventRows {
     private static final long MAX_TEXT_BYTES = 64 << 20;
     private static final long LOT_BYTES = 192 << 20;
-    private static final int MAX_LOTS = 8;
+    private static final long MAX_BYTES = 8 * LOT_BYTES;
     private static final long UNWANTED_BYTES = 1 << 20;
 
     private final EventPost post;
@@ -36,6 +36,7 @@ public final class EventRows {
     private List<String> emptyFields = List.of();
     private List<String> newNames = List.of();
     private boolean wantsRows = true;
+    private long fullLotBytes = LOT_BYTES;
     private long lotBytes;
     private long heldBytes;
     private int earlierLots;
@@ -56,12 +57,15 @@ public final class EventRows {
      * Refuses the post unless every value fits.
      *
      * @param memory is told roughly how many bytes the rows take, as they are made and let go
+     * @param keepsIds whether the caller needs half of that memory for the events' ids
      */
-    public static EventRows read(EventPost post, Columns columns, PartitionSpec spec, LongConsumer memory) {
+    public static EventRows read(
+            EventPost post, Columns columns, PartitionSpec spec, LongConsumer memory, boolean keepsIds) {
         BadEvents bad = new BadEvents(post);
         EventRows rows = new EventRows(post, columns, spec, memory, bad);
         while (true) {
             int knownBad = bad.count();
+            rows.fullLotBytes = keepsIds ? LOT_BYTES / 2 : LOT_BYTES;
             Collection<Guess> guesses = rows.keepIfOneLot();
             boolean foundBad = bad.count() > knownBad;
             boolean hasAdded = rows.columns.schema().columns().size()
@@ -122,6 +126,7 @@ public final class EventRows {
         if (!isOneLot()) {
             release();
             last = new EventRows(post, columns, spec, memory, bad);
+            last.fullLotBytes = fullLotBytes;
             last.convert(each);
         }
         each.accept(last.lot.rows());
@@ -185,7 +190,7 @@ public final class EventRows {
                     hasUncheckedHeader = false;
                 }
                 reading.checkIgnoredPaths(event);
-                if (lotBytes > LOT_BYTES) {
+                if (lotBytes > fullLotBytes) {
                     endLot(full);
                 }
                 if (!wantsRows && heldBytes > UNWANTED_BYTES) {
@@ -221,9 +226,9 @@ public final class EventRows {
     }
 
     private void endLot(Consumer<Map<Partition, List<StructLike>>> full) {
-        if (++earlierLots == MAX_LOTS) {
+        if (++earlierLots * fullLotBytes >= MAX_BYTES) {
             throw Failure.TOO_LARGE.because(
-                    "as rows, the post takes over %d MiB; send fewer at once".formatted((MAX_LOTS * LOT_BYTES) >> 20));
+                    "as rows, the post takes over %d MiB; send fewer at once".formatted(MAX_BYTES >> 20));
         }
         countFiles();
         full.accept(lot.rows());

@@ -1,7 +1,10 @@
 package io.tallyhouse.tests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.base.Splitter;
 import io.tallyhouse.client.Commit;
@@ -11,11 +14,16 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.catalog.Offsets;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.model.catalog.Summaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
@@ -123,6 +131,118 @@ class NewRowsIT extends SqlTest {
         run("DELETE FROM copy WHERE id IN (SELECT id FROM t WHERE _last_updated_sequence_number > consumed('t'))");
         assertThat(run(LOAD).filesRead()).isZero();
         assertRows("FROM copy", "1", "2", "3", "4");
+    }
+
+    /** A line that begins with ! is refused, and any other takes the rows that it lists. N is the column of numbers. */
+    @Test
+    void anOffsetMovesOnlyIfItsOwnSourceIsFilteredByItAndByNoOtherBound() {
+        run("CREATE TABLE t AS SELECT 1 AS id");
+        run("CREATE TABLE u AS SELECT range AS id FROM range(9)");
+        run("CREATE TABLE own AS SELECT 1 AS id, 5::BIGINT AS _last_updated_sequence_number");
+        run("INSERT INTO t VALUES (2), (3)");
+        String cases = """
+                2,3   @ SELECT e.id FROM u JOIN t AS e ON u.id = e.id AND NEW < e.N LIMIT ALL OFFSET 0
+                2,3   @ WITH e AS (SELECT *, N AS seen FROM t) SELECT id FROM e WHERE seen > NEW AND CASE WHEN id > 0 THEN true END
+                2,3   @ SELECT id FROM t WHERE N > NEW QUALIFY row_number() OVER (PARTITION BY id ORDER BY N DESC) = 1
+                1     @ SELECT arg_max(id // 2, N) AS last FROM t WHERE N > NEW HAVING last >= (SELECT min(id) FROM t WHERE N <= NEW LIMIT 1)
+                2,3   @ SELECT id FROM t JOIN u USING (id) WHERE t.N > NEW OR u.N > consumed('u', 1)
+                      @ FROM (SELECT id FROM t WHERE N > NEW) LIMIT 0
+                !own  @ WITH e AS (FROM t) SELECT id FROM e JOIN u USING (id) WHERE N > NEW
+                !own  @ SELECT id FROM t WHERE N > NEW - 1
+                !own  @ SELECT id FROM t WHERE N >= NEW
+                !own  @ SELECT id FROM t WHERE N > NEW OR id = 1
+                !own  @ SELECT t.id FROM t LEFT JOIN u ON t.N > NEW
+                !own  @ SELECT id FROM (SELECT id, N FROM t WHERE N < 2) WHERE N > NEW
+                !own  @ SELECT id FROM (SELECT id, N FROM t LIMIT 1) WHERE N > NEW
+                !own  @ SELECT id FROM t TABLESAMPLE 50% WHERE N > NEW
+                !lose @ SELECT id FROM t WHERE N > NEW AND N <= id
+                !lose @ SELECT id FROM t WHERE N > NEW AND NOT N > (SELECT 1)
+                !lose @ SELECT id FROM t WHERE N > NEW AND EXISTS (FROM u WHERE u.id = t.N)
+                !lose @ SELECT id FROM (SELECT id, N + 0 AS seen FROM t WHERE N > NEW) WHERE seen = 1
+                !lose @ WITH e AS (SELECT id FROM t WHERE N > NEW) FROM e LIMIT 1
+                !hide @ SELECT id FROM own WHERE N > consumed('own', 1)
+                """;
+        run("CREATE TABLE copy (id INTEGER)");
+        assertAll(cases.lines().map(line -> line.split(" *@ ")).map(each -> () -> {
+            String load = "CREATE OR REPLACE TABLE copy AS "
+                    + each[1].replace("NEW", "consumed('t', 1)").replaceAll("\\bN\\b", RowNumbers.NAME);
+            if (each[0].startsWith("!")) {
+                assertThatThrownBy(() -> run(load), "%s", each[1]).hasMessageContaining(each[0].substring(1));
+                return;
+            }
+            run(load);
+            assertThat(String.join(",", rows("FROM copy ORDER BY 1")))
+                    .as(each[1])
+                    .isEqualTo(each[0]);
+            assertThat(offsetsOf("copy").contains(table("t").uuid() + "=2"))
+                    .as(each[1])
+                    .isEqualTo(!each[0].isEmpty());
+        }));
+    }
+
+    @Test
+    void sourcesThatAreGoneMakeRoomAmongTheOffsets() {
+        run("CREATE TABLE t AS SELECT 1 AS id");
+        run("CREATE TABLE landing AS SELECT 2 AS id");
+        run("CREATE TABLE copy (id INTEGER)");
+        String uuid = table("t").uuid().toString();
+        String gone = IntStream.range(0, 104)
+                .mapToObj(serial -> "%s%08x=1,".formatted(uuid.substring(0, 28), serial))
+                .collect(Collectors.joining());
+        table("copy").commit(Commit.append(List.of()).withSummary(Map.of(Offsets.SET, gone + uuid + "=1")));
+
+        run("INSERT INTO copy SELECT * FROM landing WHERE _last_updated_sequence_number > consumed('landing')");
+
+        assertThat(Offsets.parse(offsetsOf("copy")))
+                .containsOnlyKeys(uuid, table("landing").uuid().toString());
+    }
+
+    @Test
+    void anEnginesCompactionStopsOnlyAConsumerThatLacksSomeOfItsRows() {
+        run("CREATE TABLE t WITH ('compaction.enabled' = 'false') AS SELECT 1 AS id");
+        run("CREATE TABLE copy (id INTEGER)");
+        run(LOAD);
+        FileListing consumed = table("t").files(Expressions.alwaysTrue());
+        run("INSERT INTO t VALUES (2)");
+        rewriteFirstFile(consumed);
+
+        run(LOAD);
+
+        assertRows("FROM copy", "1", "2");
+        assertRows(NUMBERS, "1|1", "2|2");
+    }
+
+    @Test
+    void aConsumerThatLagsBehindAnEnginesCompactionIsRefused() {
+        run("CREATE TABLE t WITH ('compaction.enabled' = 'false') AS SELECT 1 AS id");
+        run("CREATE TABLE copy (id INTEGER)");
+        run(LOAD);
+        run("UPDATE t SET id = 2");
+        rewriteFirstFile(table("t").files(Expressions.alwaysTrue()));
+
+        KnownBug.stillFails("cannot tell", () -> assertThatCode(() -> run(LOAD)).doesNotThrowAnyException());
+    }
+
+    /** As an engine does, without the rows' numbers. */
+    private void rewriteFirstFile(FileListing files) {
+        DataFile original = files.dataFiles().getFirst();
+        Storage storage = table("t").storage();
+        String elsewhere = original.location() + ".copy.parquet";
+        storage.put(elsewhere, storage.read(original.location(), 0, (int) original.fileSizeInBytes()));
+        DataFile copy = DataFiles.builder(PartitionSpec.unpartitioned())
+                .copy(original)
+                .withPath(elsewhere)
+                .build();
+        table("t")
+                .commit(Commit.replace(List.of(copy), List.of(original.location()))
+                        .readAt(files.snapshotId()));
+    }
+
+    private String offsetsOf(String table) {
+        return tenant.rest()
+                .get(tenant.route(name(table)).to("head"))
+                .path("offsets")
+                .asText();
     }
 
     @Test
@@ -326,16 +446,7 @@ class NewRowsIT extends SqlTest {
         assertRefused(Failure.INVALID, "cannot tell", NUMBERS + " WHERE _last_updated_sequence_number > 2");
 
         run(build);
-        FileListing files = table("t").files(Expressions.alwaysTrue());
-        DataFile original = files.dataFiles().getFirst();
-        Storage storage = table("t").storage();
-        String elsewhere = original.location() + ".copy.parquet";
-        storage.put(elsewhere, storage.read(original.location(), 0, (int) original.fileSizeInBytes()));
-        DataFile copy = DataFiles.builder(PartitionSpec.unpartitioned())
-                .copy(original)
-                .withPath(elsewhere)
-                .build();
-        table("t").commit(Commit.replace(List.of(copy), files.paths()).readAt(files.snapshotId()));
+        run("CREATE OR REPLACE TABLE t AS FROM t");
         assertRefused(Failure.INVALID, "cannot tell which rows came after snapshot 3, since snapshot 4", LOAD);
 
         run("DROP TABLE t");

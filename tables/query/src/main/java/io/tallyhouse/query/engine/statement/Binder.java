@@ -12,7 +12,9 @@ import io.tallyhouse.query.engine.statement.Sources.Found;
 import io.tallyhouse.query.engine.syntax.FaultyForms;
 import io.tallyhouse.query.engine.syntax.JsonArrows;
 import io.tallyhouse.query.engine.syntax.ListTests;
+import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.NestedWith;
+import io.tallyhouse.query.engine.syntax.NewRowsProof;
 import io.tallyhouse.query.engine.syntax.NumberedTables;
 import io.tallyhouse.query.engine.syntax.Numerics;
 import io.tallyhouse.query.engine.syntax.OffsetDays;
@@ -96,10 +98,7 @@ final class Binder {
     }
 
     private String bind(String query, Namespace home, NamespaceResolver resolver) {
-        SqlTokens tokens =
-                withoutShortForms(NestedWith.separated(SystemNames.resolved(PostgresConstants.withWholeNumerics(
-                        SqlTokens.of(SqlTokens.of(query).text()), makesColumns))));
-        tokens = ListTests.mended(JsonArrows.bound(TimeFormats.spelledOut(tokens)));
+        SqlTokens tokens = parsable(query);
         JsonNode tree = tree(tokens);
         String text = FaultyForms.respelled(tokens, tree, sandbox::run);
         if (!text.equals(tokens.source())) {
@@ -150,6 +149,20 @@ final class Binder {
                                         Objects.requireNonNull(byMeaning.get(meaning.apply(each))), numbered.has(each)),
                                 each),
                 numbered.exclusions());
+    }
+
+    /** The sources whose new rows a query is sure to take: see {@link NewRowsProof}. */
+    Set<String> sourcesTakenBy(String query, Function<Name, Optional<NewRowsProof.Source>> sourceNamed) {
+        SqlTokens tokens = parsable(query);
+        JsonNode tree = tree(tokens);
+        return new NewRowsProof(References.in(tokens, tree), sourceNamed).sourcesTakenBy(tree);
+    }
+
+    private SqlTokens parsable(String query) {
+        SqlTokens tokens =
+                withoutShortForms(NestedWith.separated(SystemNames.resolved(PostgresConstants.withWholeNumerics(
+                        SqlTokens.of(SqlTokens.of(query).text()), makesColumns))));
+        return ListTests.mended(JsonArrows.bound(TimeFormats.spelledOut(tokens)));
     }
 
     boolean isRepeatable() {

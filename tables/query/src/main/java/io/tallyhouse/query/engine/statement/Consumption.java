@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Offsets;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.query.engine.scan.PinnedTable;
-import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.NewRowsProof;
+import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.transaction.RowOrigins;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,7 @@ final class Consumption {
     private final Sources sources;
     private final Set<PinnedTable> consumed = new HashSet<>();
     private @Nullable PinnedTable target;
+    private Supplier<Set<String>> proof = Set::of;
 
     Consumption(Sources sources) {
         this.sources = sources;
@@ -50,6 +55,11 @@ final class Consumption {
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because(
                         "consumed() takes the name of a table, and there is no table " + spellings.getLast()));
         source.requireRowNumbers();
+        if (!source.hidesRowNumbers()) {
+            throw Failure.INVALID.because(
+                    "%s has a column %s of its own, which hides its rows' numbers; rename that column"
+                            .formatted(source.name(), RowNumbers.NAME));
+        }
         long offset = startsAnew ? start.orElse(0) : stored(requireNonNull(target), source, start);
         if (consumed.add(source) && offset > 0) {
             source.requireNumbersAfter(offset);
@@ -59,19 +69,29 @@ final class Consumption {
                     "%s has been consumed up to snapshot %d, but this statement reads snapshot %d"
                             .formatted(source.name(), offset, source.snapshotId()));
         }
-        origins.consume(source);
         return offset;
     }
 
-    /** Otherwise the offset would pass over rows that nobody has seen. */
-    void requireRead(Scans scans) {
-        for (PinnedTable source : consumed) {
-            if (scans.rowsRead(source).isEmpty()) {
-                throw Failure.INVALID.because(
-                        "the statement has consumed('%s'), so it must read that table with no AT clause"
-                                .formatted(source.name()));
-            }
-        }
+    /** The last query that has a call is the statement's whole query. Its parts may have been bound before it. */
+    void provedBy(Supplier<Set<String>> sourcesTaken) {
+        proof = sourcesTaken;
+    }
+
+    /** What a name means, if that is a table with numbers. */
+    Optional<NewRowsProof.Source> numbered(Name name, Supplier<List<TableIdentifier>> spellings) {
+        Optional<PinnedTable> table = Sql.isHidden(name.last())
+                ? Optional.ofNullable(target).filter(_ -> Binder.TARGET.contains(name.last()))
+                : sources.find(spellings.get(), "", Map::of).map(Sources.Found::table);
+        return table.filter(PinnedTable::hidesRowNumbers)
+                .map(found -> new NewRowsProof.Source(found.uuid().toString(), found.schema()));
+    }
+
+    /** Moves the offsets of the sources whose new rows the statement is sure to take, with its commit. */
+    void settle() {
+        Set<String> taken = proof.get();
+        proof = () -> taken;
+        consumed.removeIf(source -> !taken.contains(source.uuid().toString()));
+        consumed.forEach(sources.transaction().origins()::consume);
     }
 
     /** Rows without an offset may have come from an earlier table of the source's name, or with a copy of the target. */

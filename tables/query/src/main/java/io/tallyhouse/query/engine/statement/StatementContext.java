@@ -133,12 +133,16 @@ public final class StatementContext {
     String bind(String query, int mostDecimals) {
         String withOffsets = ConsumedCalls.replaced(
                 query, call -> consumption.offset(spellings(call.source(), home()), call.start()));
+        if (!withOffsets.equals(query)) {
+            consumption.provedBy(() ->
+                    binder.sourcesTakenBy(query, name -> consumption.numbered(name, () -> spellings(name, home()))));
+        }
         return binder.bind(withOffsets, home(), mostDecimals);
     }
 
     /** Settles the statement's snapshots, and readies their files for this bound query. */
     void load(String bound) {
-        consumption.requireRead(scans);
+        consumption.settle();
         sources.save();
         scans.load(bound);
     }

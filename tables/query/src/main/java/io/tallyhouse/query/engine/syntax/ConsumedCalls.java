@@ -1,10 +1,12 @@
 package io.tallyhouse.query.engine.syntax;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.query.engine.syntax.References.Splice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 
@@ -38,10 +40,24 @@ public final class ConsumedCalls {
         return References.replaced(query, List.of(), _ -> "", splices);
     }
 
-    private static Call read(SqlTokens arguments) {
-        SqlTokens written = SqlTokens.of(arguments.value());
+    /** What a node of the syntax tree names, if it is such a call. */
+    static Optional<Name> sourceIn(JsonNode node) {
+        JsonNode first = node.at("/arguments/0/expression/literal");
+        return SyntaxTree.function(node).equals(NAME)
+                        && first.path("kind").asText().equals("STRING")
+                ? Optional.of(name(first.path("text").asText()))
+                : Optional.empty();
+    }
+
+    private static Name name(String text) {
+        SqlTokens written = SqlTokens.of(text);
         Name source = written.name();
         written.expectEnd();
+        return source;
+    }
+
+    private static Call read(SqlTokens arguments) {
+        Name source = name(arguments.value());
         if (arguments.isEmpty()) {
             return new Call(source, OptionalLong.empty());
         }

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.transaction;
 
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Offsets;
 import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.query.engine.scan.PinnedTable;
@@ -27,7 +28,11 @@ public final class RowOrigins {
     }
 
     public void consume(PinnedTable source) {
-        consumed.put(source.uuid().toString(), source.snapshotId());
+        Long earlier = consumed.putIfAbsent(source.uuid().toString(), source.snapshotId());
+        if (earlier != null && earlier != source.snapshotId()) {
+            throw Failure.CONFLICT.because(
+                    "an earlier statement of the transaction consumed another snapshot of " + source.name());
+        }
     }
 
     public boolean movesOffsets(PinnedTable target) {
