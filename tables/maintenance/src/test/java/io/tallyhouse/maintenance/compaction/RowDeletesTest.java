@@ -362,7 +362,8 @@ class RowDeletesTest {
     private FileEntry appendFull() {
         List<Long> ids = range(expected.size(), expected.size() + 2000);
         expected.addAll(ids);
-        return table.append(ids.stream().map(id -> table.row(id, noise(id))).toList());
+        return table.appendUnseen(table.writer.data(
+                ids.stream().map(id -> table.row(id, noise(id))).toList()));
     }
 
     private static String noise(long seed) {

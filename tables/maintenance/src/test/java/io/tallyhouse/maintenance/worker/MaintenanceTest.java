@@ -108,7 +108,8 @@ class MaintenanceTest {
         Maintenance maintenance = Maintenance.start(
                 worker.catalog,
                 worker.store,
-                WorkerClocks.of(InstantSource.system()),
+                new WorkerClocks(
+                        InstantSource.system(), warehouse.memory.groups().clock()),
                 new Scheduler(),
                 () -> false,
                 settings,

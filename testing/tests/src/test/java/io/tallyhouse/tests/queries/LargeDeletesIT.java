@@ -20,10 +20,13 @@ import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.Receipt;
+import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.tests.client.CommandRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -61,8 +64,13 @@ class LargeDeletesIT {
         assertThat(tenant.queries().submit(delete + firstDay).await().rowsChanged())
                 .isEqualTo(FILES_A_DAY);
         assertThat(table.head().totalRecords()).isEqualTo(2 * FILES_A_DAY);
+
+        misfileARow(table);
+        assertThatThrownBy(() -> tenant.queries().run(delete + " WHERE event_time < '1970-02-01' OR event_id % 2 = 0"))
+                .hasMessageContaining("'event_time' is not in the file's partition");
+
         assertThat(tenant.queries().submit("TRUNCATE " + table.name()).await().rowsChanged())
-                .isEqualTo(2 * FILES_A_DAY);
+                .isEqualTo(2 * FILES_A_DAY + 1);
         assertThat(table.head().totalDataFiles()).isZero();
     }
 
@@ -74,6 +82,34 @@ class LargeDeletesIT {
         assertThat(CommandRun.of(largest, CLUSTER.directory(), "--node-config", config)
                         .lines())
                 .anyMatch(line -> line.contains("2,000 of its 2,000 files listed"));
+    }
+
+    /** Under the second day, as an earlier release would have let it. */
+    private static void misfileARow(Table table) throws IOException {
+        byte[] content = new EventFile(1, TimeUnit.DAYS.toMicros(99), 2, 1).parquet();
+        String path = "data/misfiled.parquet";
+        String location = table.location() + "/" + path;
+        table.storage().put(location, content);
+        Receipt receipt =
+                UploadReceipts.statementOf(table.storage().takeReceipt(location).orElseThrow());
+        Commit.Builder commit = Commit.newBuilder();
+        commit.addKnownUploadsBuilder()
+                .setPath(path)
+                .setWriteId(receipt.getWriteId())
+                .setWrittenAtMs(receipt.getWrittenAtMs());
+        commit.addSnapshotsBuilder()
+                .setOperation(Operation.APPEND)
+                .addAddBuilder()
+                .setPath(path)
+                .setPartition(ByteString.copyFrom(Partitions.encodeLeading(FIRST_DAY + 1)))
+                .setRecordCount(1)
+                .setSizeBytes(content.length);
+        try (CatalogPeer peer =
+                new CatalogPeer(CLUSTER.local(), CLUSTER.admin().cluster().shards())) {
+            peer.catalog()
+                    .commits()
+                    .commit(TableRef.byId(TableId.fromUuid(table.uuid()).orElseThrow()), commit.build());
+        }
     }
 
     /** The first day's files have one row each, and the second's two. */

@@ -73,8 +73,12 @@ public final class Scan {
         if (dropped.op() == Expression.Operation.TRUE || tasks instanceof List) {
             return Optional.empty();
         }
-        Filter wanted = Filter.of(table.schema(), filter);
+        Filter listed = Filter.of(table.schema(), filter);
         Filter unwanted = Filter.of(table.schema(), dropped);
+        // The removal checks files against their partitions only in the columns that its filter names.
+        Filter wanted = listed.fieldIds().containsAll(unwanted.fieldIds())
+                ? listed
+                : Filter.of(table.schema(), Expressions.and(filter, Expressions.not(dropped)));
         Map<Integer, Predicate<StructLike>> bySpec = new HashMap<>();
         long found = 0;
         for (ScanTask task : tasks) {
