@@ -8,6 +8,8 @@
 
 **Fix.** `NewRowsProof` allows one form, over the source's own numbers, and a source whose column hides them is refused. A transaction also cannot consume two snapshots of one source. See `design/new-rows.md`.
 
+**Wrong guesses.** Our first proof did not follow a `WITH` query into `VALUES` or a table function, and took a source that it had lost sight of for one under `LIMIT 0`. A tester loaded the same rows on every run. Such a source is now refused, and those places are followed.
+
 **Cost.** A statement with `consumed()` is parsed once more. Some harmless forms are refused, with the form to use.
 
 **Test.** `NewRowsIT#anOffsetMovesOnlyIfItsOwnSourceIsFilteredByItAndByNoOtherBound`.

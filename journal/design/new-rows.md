@@ -46,7 +46,7 @@ Release 0.6.0 asked only that the statement read the source. A bare column could
 | list the bad forms | Upper bounds can be spelled in too many ways. |
 | follow the numbers through the syntax tree, and allow one form | Chosen: `NewRowsProof`. |
 
-The proof follows the column through subqueries and `WITH`, but not through views. Any other condition on the new rows' numbers is refused, even a harmless one, while ranking by them is allowed.
+The proof follows the column through subqueries and `WITH`, but not through views. Any other condition on the new rows' numbers is refused, even a harmless one, while ranking the rows of each key by them is allowed.
 It cannot know what a filter on other columns is meant for, so dbt's adapter itself turns `consumed()` off under `--empty`.
 
 ## A hidden column

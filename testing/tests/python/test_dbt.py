@@ -357,10 +357,16 @@ def test_a_model_of_new_rows_takes_each_once_and_rounds_none(project: Project) -
 def test_only_a_real_run_of_the_model_itself_moves_its_offset(project: Project) -> None:
     config = "materialized='incremental', incremental_strategy='new_rows'"
     fresh = "from app.events where _last_updated_sequence_number > consumed('app.events')"
-    total = f"select null::int as key, count(*) as n {fresh} {{% if is_incremental() %}} union all from {{{{ this }}}} {{% endif %}}"
+    earlier = "{% if is_incremental() %} union all from {{ this }} {% endif %}"
+    total = f"select null::int as key, count(*) as n {fresh} {earlier}"
     project.model("total", config + ", unique_key='key'", f"select key, sum(n)::bigint as n from ({total}) group by 1")
-    project.model("tried", config, f"select user_id {fresh} and user_id in (select user_id from {{{{ source('app', 'events') }}}})")
-    hook = f"{{% if is_incremental() %}} delete from {{{{ this }}}} where user_id in (select user_id {fresh}) {{% endif %}}"
+    project.model(
+        "tried",
+        config,
+        f"select user_id {fresh} and user_id in (select user_id from {{{{ source('app', 'events') }}}})",
+    )
+    delete = "delete from {{ this }} where user_id in (select user_id " + fresh + ")"
+    hook = "{% if is_incremental() %} " + delete + " {% endif %}"
     project.model("hooked", f'{config}, pre_hook="{hook}"', f"select user_id {fresh}")
     project.post(1, visit=0)
     project.dbt("run", "--select", "tried", "--empty")

@@ -146,7 +146,13 @@ class NewRowsIT extends SqlTest {
                 2,3   @ SELECT id FROM t WHERE N > NEW QUALIFY row_number() OVER (PARTITION BY id ORDER BY N DESC) = 1
                 1     @ SELECT arg_max(id // 2, N) AS last FROM t WHERE N > NEW HAVING last >= (SELECT min(id) FROM t WHERE N <= NEW LIMIT 1)
                 2,3   @ SELECT id FROM t JOIN u USING (id) WHERE t.N > NEW OR u.N > consumed('u', 1)
+                2,3   @ SELECT id FROM t WHERE N > NEW QUALIFY N = max(N) OVER (PARTITION BY id)
+                2,3   @ SELECT id FROM u WHERE EXISTS (SELECT 1 FROM t WHERE N > NEW AND t.id = u.id LIMIT 1)
+                2     @ WITH e AS (SELECT id FROM t WHERE N > NEW) FROM (VALUES ((SELECT count(*) FROM e)))
+                2,3   @ WITH e AS (SELECT id FROM t WHERE N > NEW) FROM unnest((SELECT list(id) FROM e))
                       @ FROM (SELECT id FROM t WHERE N > NEW) LIMIT 0
+                !own  @ WITH unused AS (SELECT id FROM t WHERE N > NEW) FROM t
+                !lose @ SELECT id FROM t WHERE N > NEW QUALIFY row_number() OVER (ORDER BY N) <= 1
                 !own  @ WITH e AS (FROM t) SELECT id FROM e JOIN u USING (id) WHERE N > NEW
                 !own  @ SELECT id FROM t WHERE N > NEW - 1
                 !own  @ SELECT id FROM t WHERE N >= NEW

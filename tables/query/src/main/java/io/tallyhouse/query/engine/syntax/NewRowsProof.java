@@ -2,7 +2,6 @@ package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -45,7 +44,10 @@ public final class NewRowsProof {
     private final Map<Long, Reference> tables;
     private final Function<Name, Optional<Source>> sourceNamed;
     private final Set<JsonNode> understood = Sets.newIdentityHashSet();
-    private final Set<String> filtered = new HashSet<>();
+    /** The queries of which only a first row is wanted. */
+    private final Set<JsonNode> existing = Sets.newIdentityHashSet();
+
+    private final Set<String> discarded = new HashSet<>();
 
     public NewRowsProof(List<Reference> references, Function<Name, Optional<Source>> sourceNamed) {
         this.tables = Maps.uniqueIndex(references, Reference::location);
@@ -57,7 +59,8 @@ public final class NewRowsProof {
         Set<String> taken = query(tree.at("/statements/0/node"), Map.of(), null).sources();
         for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree)) {
             if (ConsumedCalls.sourceIn(node).isPresent()
-                    && !(understood.contains(node) && filtered.contains(sourceOf(node)))) {
+                    && !(understood.contains(node)
+                            && Sets.union(taken, discarded).contains(sourceOf(node)))) {
                 throw Failure.INVALID.because(
                         "write t.%s > consumed('t') as a condition of its own, in the WHERE of the SELECT that reads %s with no AT clause or sample"
                                 .formatted(
@@ -82,9 +85,11 @@ public final class NewRowsProof {
         }
         for (JsonNode modifier : node.path("modifiers")) {
             if (is(modifier.path("limit"), "0")) {
+                discarded.addAll(result.sources());
                 return new Result(Map.of(), Set.of());
             }
             if ((modifier.has("limit")
+                            && !existing.contains(node)
                             && !modifier.at("/limit/literal/kind").asText().equals("NULL_LITERAL"))
                     || (modifier.has("offset") && !is(modifier.path("offset"), "0"))) {
                 result = cut(result);
@@ -118,15 +123,27 @@ public final class NewRowsProof {
                 .toList();
         clauses.forEach(clause -> requireNoOtherBound(clause, scope));
         node.path("select_list").forEach(understood::add);
-        for (JsonNode clause : Iterables.concat(clauses, List.of(node.path("select_list")))) {
-            SyntaxTree.parts(clause)
-                    .filter(part -> part.has("node"))
-                    .forEach(subquery -> sources.addAll(
-                            query(subquery.get("node"), with, scope).sources()));
-        }
+        conditions.forEach(condition -> sources.addAll(subqueries(condition.expression(), with, scope)));
+        node.propertyStream()
+                .filter(clause ->
+                        !Set.of("cte_map", "from_table", "where_clause").contains(clause.getKey()))
+                .forEach(clause -> sources.addAll(subqueries(clause.getValue(), with, scope)));
         scope.selected.clear();
         scope.select(node.path("select_list"));
         return new Result(scope.selected, sources);
+    }
+
+    private Set<String> subqueries(JsonNode expression, Map<String, Result> with, NumberScope scope) {
+        Set<String> sources = new HashSet<>();
+        SyntaxTree.parts(expression)
+                .filter(part -> part.at("/subquery/node").isObject())
+                .forEach(part -> {
+                    if (part.path("subquery_type").asText().equals("EXISTS")) {
+                        existing.add(part.at("/subquery/node"));
+                    }
+                    sources.addAll(query(part.at("/subquery/node"), with, scope).sources());
+                });
+        return sources;
     }
 
     private List<Relation> from(
@@ -169,6 +186,9 @@ public final class NewRowsProof {
         }
         result = table.has("sample") ? cut(result) : result;
         sources.addAll(result.sources());
+        if (!table.has("subquery")) {
+            sources.addAll(subqueries(table, with, scope));
+        }
         scope.relations.add(new Relation(
                 scope.relations.size(),
                 Ascii.toLowerCase(table.path("alias").asText(name)),
@@ -201,7 +221,6 @@ public final class NewRowsProof {
                 sources.add(match.source());
             });
         }
-        filtered.addAll(sources);
         // The rows that were taken before may be read beside the new ones.
         match(condition, "LESSTHANOREQUALTO", "GREATERTHANOREQUALTO", scope)
                 .ifPresent(old -> understood.add(old.call()));
@@ -220,6 +239,7 @@ public final class NewRowsProof {
     }
 
     private void requireNoOtherBound(JsonNode condition, NumberScope scope) {
+        SyntaxTree.parts(condition).forEach(test -> latestOfEachKey(test).ifPresent(understood::add));
         NumberScope.columnsIn(condition)
                 .filter(column -> !understood.contains(column))
                 .forEach(column -> {
@@ -230,6 +250,16 @@ public final class NewRowsProof {
                         scope.relations.forEach(relation -> relation.change(Origin::partial));
                     }
                 });
+    }
+
+    /** The column of {@code n = max(n) OVER (PARTITION BY ...)}. */
+    private static Optional<JsonNode> latestOfEachKey(JsonNode test) {
+        JsonNode window = test.path("right");
+        return Optional.of(test.path("left"))
+                .filter(column -> SyntaxTree.type(test).equals("COMPARE_EQUAL")
+                        && SyntaxTree.function(window).equals("max")
+                        && window.has("partitions")
+                        && column.path("column_names").equals(window.at("/arguments/0/expression/column_names")));
     }
 
     /** Empty for anything but a call of {@code consumed()}. */

@@ -63,7 +63,7 @@ final class NumberScope {
         this.outer = outer;
     }
 
-    /** The references that decide an expression's value, other than by ranking rows. */
+    /** The references that decide an expression's value, other than by ranking the rows of each key. */
     static Stream<JsonNode> columnsIn(JsonNode expression) {
         return Streams.stream(Traverser.<JsonNode>forTree(NumberScope::deciding).depthFirstPreOrder(expression))
                 .filter(part -> part.has("column_names"));
@@ -130,9 +130,7 @@ final class NumberScope {
     }
 
     private static Iterable<JsonNode> deciding(JsonNode node) {
-        if (node.has("node")
-                || node.path("class").asText().equals("WINDOW")
-                || SyntaxTree.type(node).equals("ORDER_MODIFIER")) {
+        if (node.has("node") || node.has("partitions") || SyntaxTree.type(node).equals("ORDER_MODIFIER")) {
             return List.of();
         }
         return PICKS_A_ROW.matcher(SyntaxTree.function(node)).matches()
