@@ -1,6 +1,7 @@
 package io.tallyhouse.runtime.tombstones;
 
 import static java.util.Arrays.compareUnsigned;
+import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -76,7 +77,7 @@ public final class Tombstones {
 
     /** For the rows as they are now. See {@link View#isCurrent} if a write may be announced before they are captured. */
     public View view() {
-        return new View(state.get());
+        return new View(requireNonNull(state.get()));
     }
 
     /** The runs of the rows at one moment. Thread-safe. */
@@ -93,7 +94,7 @@ public final class Tombstones {
 
         /** If so, it suits any snapshot that was taken since the view was. */
         public boolean isCurrent() {
-            return state.get().announced() == announced;
+            return requireNonNull(state.get()).announced() == announced;
         }
 
         /** The rows in {@code [from, to)}. */
