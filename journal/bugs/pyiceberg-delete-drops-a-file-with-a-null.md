@@ -73,8 +73,8 @@ Apart from random ids and times they were equal byte for byte, and they left the
 
 ## A further attempt
 
-We let the refusal of releases before 0.12 cover a column that has nothing but nulls too, which ends the first loss in that table for them. The price is that their rightful drops of such files are refused as well, with the same ways round.
-The test's case for 0.11 was an expected failure before.
+We let the refusal of releases before 0.12 cover a column that has nothing but nulls too, which ended the first loss in that table for them.
+An independent tester (a model) then showed the price. Any table with one column that is never filled, as is usual for events, had its deletes and overwrites by partition refused, and its upserts too. The error's advice, to upgrade, led straight back to the loss. So we undid it.
 
-The rest has no fix on the server. Each pair of requests in the table is equal byte for byte, and so are the tables before them, so any rule gives both the same answer. To stop a loss, it must refuse its twin.
-That is the plain `overwrite(rows)` of 0.11, any delete by 0.12 of a file that has a null, or any rewrite of a file that has one. The last two have no release to upgrade to. They all stay open.
+None of these has a fix on the server. Each pair of requests in the table is equal byte for byte, and so are the tables before them, so any rule gives both the same answer. To stop a loss, it must refuse its twin.
+That is the plain `overwrite(rows)` of 0.11, any delete of a file that has a null, or any rewrite of a file that has one. The last two have no release to upgrade to. They all stay open.

@@ -193,28 +193,20 @@ def test_so_does_a_release_without_the_fault(table: NativeTable, release: str) -
     assert table.ids() == []
 
 
-def test_files_whose_columns_have_no_nulls_are_dropped(table: NativeTable) -> None:
+def test_files_whose_columns_have_no_nulls_or_nothing_else_are_dropped(table: NativeTable) -> None:
     table.load().append(rows(1, 2))
+    table.load().append(pa.table({"id": [3, 4], "kind": [None, None]}, schema=ARROW_SCHEMA))
 
     table.load().delete("id < 5")
 
     assert table.ids() == []
 
 
-@pytest.mark.parametrize(
-    "release",
-    [
-        "0.11.1",
-        pytest.param("0.12.0", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a null differs")),
-    ],
-)
-def test_a_delete_by_inequality_keeps_a_file_of_nulls(table: NativeTable, release: str) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyIceberg takes a null to differ from any value")
+def test_a_delete_by_inequality_keeps_a_file_of_nulls(table: NativeTable) -> None:
     table.load().append(pa.table({"id": [1], "kind": [None]}, schema=ARROW_SCHEMA))
-    named = load(table, "false")
-    named.catalog._session.headers["X-Client-Version"] = f"PyIceberg {release}"
 
-    with suppress(BadRequestError):
-        named.delete("kind != 'keep'")
+    table.load().delete("kind != 'keep'")
 
     assert table.ids() == [1]
 

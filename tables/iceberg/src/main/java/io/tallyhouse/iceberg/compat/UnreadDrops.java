@@ -45,7 +45,7 @@ final class UnreadDrops {
         for (int fieldId : Sets.union(nulls.keySet(), nans.keySet())) {
             long incomparable = nulls.getOrDefault(fieldId, 0L) + nans.getOrDefault(fieldId, 0L);
             // A condition cannot name a field in a list or a map, and those have no accessor.
-            if (incomparable > 0 && schema.accessorForField(fieldId) != null) {
+            if (incomparable > 0 && incomparable < file.recordCount() && schema.accessorForField(fieldId) != null) {
                 doubtfulColumnByLocation.put(file.location(), schema.findColumnName(fieldId));
                 return;
             }
@@ -66,7 +66,7 @@ final class UnreadDrops {
                     .findFirst();
             if (column.isPresent() && !replacesAllRows(drafts, index, tables.head(TableRef.byId(table)))) {
                 throw Failure.UNSUPPORTED.because(
-                        ("this commit drops, unread, a file that has nulls or NaNs in '%s'. For a filter with != or"
+                        ("this commit drops, unread, a file that has some nulls or NaNs in '%s'. For a filter with != or"
                                         + " 'not in', PyIceberg before 0.12 does so even if other rows should stay. Upgrade PyIceberg, or use SQL."
                                         + " If the filter has no such test, pass snapshot_properties={\"%s\": \"true\"}")
                                 .formatted(column.get(), VOUCHED));
