@@ -31,6 +31,9 @@ Bounds cannot show that all of a file's values hash to one bucket. We test the t
 The mark takes three bytes, and needs level 7. For a file without it, a `DELETE` reads the footer and row expiry reads the rows. A removal by partitions reads the footer, and then the rows if it must, unless proved statistics show the partition.
 It lists the files twice, so that the table's writers do not wait for those reads.
 
+We timed a `DELETE` of 2,000 whole files three times each, on three nodes that shared three crowded cores. Release 0.6.0 took 0.7 to 1.8 s, and marked files now take 0.8 to 1.5 s.
+The same files from 0.6.0 take 6.8 to 10.4 s after the upgrade, which is about 3 ms for each footer. That cost ends as old files are compacted or deleted. What the checks add to a commit was not timed.
+
 Pruning cannot read footers, since it runs in the shard. For a file without the mark it ignores the bounds that stock writers get wrong, which are those of text, bytes and floats, unless the file states just one row group. The same goes for the chunks that hold such a file.
 SQL then opens the file, and skips its row groups by the footer.
 

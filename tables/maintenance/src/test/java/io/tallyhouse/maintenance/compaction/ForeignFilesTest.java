@@ -252,7 +252,7 @@ class ForeignFilesTest {
     @Test
     void keepsRowsThatDisagreeWithTheirPartitionAndFillsItInWhereAFileLacksIt() {
         table.partitionBy("region");
-        FileEntry first = table.append(List.of(table.row(0L, "eu"), table.row(1L, "us")));
+        FileEntry first = table.appendUnseen(table.writer.data(List.of(table.row(0L, "eu"), table.row(1L, "us"))));
         table.appendEach(2, 6);
         Schema idOnly = SCHEMA.select("id");
         table.append(FileUploader.inPartitionOf(
