@@ -822,7 +822,7 @@ def test_a_table_gets_its_rows_back_if_its_replacement_fails(url: str) -> None:
     with closing(psycopg.connect(url)) as db:
         db.execute("DROP TABLE t; CREATE TABLE t (n INT)")
         psql(url, "INSERT INTO t VALUES (8)")
-        with pytest.raises(psycopg.errors.InvalidTransactionState, match="stay$"):
+        with pytest.raises(psycopg.errors.InvalidTransactionState, match=r"stay$"):
             db.rollback()
     assert psql(url, "SELECT n FROM t") == ["8"]
 
