@@ -12,7 +12,8 @@ Each field that a query takes from a struct has the struct's whole type twice in
 - `Scans.planAsBound` gives nothing only for a mistake. A plan that cannot be read fails the statement, for every guard at once.
 - The child sends a long list of fields once (`PlanText`), and the worker's tree shares one node for it. So wide structs have plans, and the guards see the same tree as before.
 - The optimizer folds casts into constants of `BIGNUM`, `BIT` and `GEOMETRY`, some of which have no form in JSON. The guards then read the plan as it is bound.
-  That is refused if it has arithmetic on zoned times or floats, whose faults show only in folded constants.
+    Binding also computes a call's constant arguments, so a `BIGNUM` constant there is put in a subquery.
+  That plan is refused if it has arithmetic on zoned times or floats, whose faults show only in folded constants.
 
 **What the refusal showed.** An `UPDATE` of 3,000 columns and a `MERGE` of 1,000 had run unguarded too, and were now refused. The guards of our own casts, one for each column, had filled their plans.
 An unchanged value is no longer cast, and neither is a wide `MERGE`'s value that is a column of its source with the right type.

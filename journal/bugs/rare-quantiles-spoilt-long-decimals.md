@@ -8,6 +8,9 @@
 
 **Fix.** `FaultyCalls` guards the first too, and the values of `mad`.
 
+**The rest of that list.** `count(t.*)` no longer takes a bare name for a column of `t`, and compared arithmetic of `UHUGEINT` is refused by the plan (`FaultyOperatorsIT#twoRareFormsAreRefusedHoweverTheyAreSpelled`).
+A long fraction in JSON stays open. DuckDB's parser of JSON makes a double of it before any path is followed, also for `->>`. A guard would have to search each document for long fractions, and would refuse the 17 digits that programs print for doubles.
+
 **Cost.** Each value of `mad` passes one more macro.
 
 **Test.** `FaultyOperatorsIT#noRareFormOfAQuantileSpoilsLongDecimals`.

@@ -49,6 +49,10 @@ final class ColumnTypes {
 
     private static ParquetValueReader<?> exact(ColumnDescriptor column, Type type) {
         PrimitiveTypeName physical = column.getPrimitiveType().getPrimitiveTypeName();
+        if (column.getPrimitiveType().getLogicalTypeAnnotation() instanceof IntLogicalTypeAnnotation integer
+                && integer.getBitWidth() < Integer.SIZE) {
+            return new ValueReaders.ShortInts(column, integer, type instanceof Types.LongType);
+        }
         return switch (type.typeId()) {
             case LONG ->
                 physical == PrimitiveTypeName.INT32

@@ -11,6 +11,7 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.parquet.ParquetValueReader;
 import org.apache.iceberg.parquet.ParquetValueReaders;
 import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.jspecify.annotations.Nullable;
 
 /** The readers of values that Iceberg lacks. */
@@ -109,6 +110,30 @@ final class ValueReaders {
         @Override
         public Long read(Long reuse) {
             return Integer.toUnsignedLong(column.nextInteger());
+        }
+    }
+
+    /** Other readers cut a value to its column's bits, so a copy of one that has more would change what they read. */
+    static final class ShortInts extends ParquetValueReaders.PrimitiveReader<Number> {
+        private final int least;
+        private final int greatest;
+        private final boolean givesLongs;
+
+        ShortInts(ColumnDescriptor column, IntLogicalTypeAnnotation type, boolean givesLongs) {
+            super(column);
+            this.least = type.isSigned() ? -(1 << (type.getBitWidth() - 1)) : 0;
+            this.greatest = least + (1 << type.getBitWidth()) - 1;
+            this.givesLongs = givesLongs;
+        }
+
+        @Override
+        public Number read(Number reuse) {
+            int value = column.nextInteger();
+            checkArgument(value >= least && value <= greatest, "%s is outside the range of its column's type", value);
+            if (givesLongs) {
+                return (long) value;
+            }
+            return value;
         }
     }
 

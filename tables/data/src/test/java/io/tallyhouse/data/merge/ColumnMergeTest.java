@@ -181,12 +181,14 @@ class ColumnMergeTest {
                 "required int64 n = 1; optional int64 t (TIMESTAMP(MILLIS, false)) = 2;",
                 "required int64 n = 1; optional int64 unknown = 9;",
                 "optional int64 n = 1;",
+                "required int64 n = 1; optional int32 small (INTEGER(16, false)) = 3;",
                 "optional int64 t (TIMESTAMP(MICROS, false)) = 2;"
             })
     void declinesWhatACopyOfBytesWouldChange(String columns) throws IOException {
         Schema schema = new Schema(
                 NestedField.required(1, "n", Types.LongType.get()),
-                NestedField.optional(2, "t", Types.TimestampType.withoutZone()));
+                NestedField.optional(2, "t", Types.TimestampType.withoutZone()),
+                NestedField.optional(3, "small", Types.IntegerType.get()));
         Input input =
                 write(MessageTypeParser.parseMessageType("message m { %s }".formatted(columns)), 100, 5, new Random(3));
 

@@ -1,5 +1,7 @@
 package io.tallyhouse.data.parquet;
 
+import io.tallyhouse.data.parquet.ParquetFile;
+import io.tallyhouse.data.parquet.RowReader;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -93,6 +95,15 @@ class RowReaderTest {
 
         assertThat(read(file, schema, Expressions.equal("id", 15L), position -> position % 10 > 1 || position == 11))
                 .containsExactly(struct(10L));
+    }
+
+    @Test
+    void refusesAValueThatHasMoreBitsThanItsColumn() throws IOException {
+        Path file = write("required int32 n (INTEGER(16, false)) = 1;", 2, (row, at) -> row.append("n", 65_535 + at));
+        Schema schema = new Schema(optional(1, "n", Types.IntegerType.get()));
+
+        assertThatThrownBy(() -> read(file, schema, Expressions.alwaysTrue(), _ -> false))
+                .hasMessageContaining("65536 is outside the range");
     }
 
     @Test

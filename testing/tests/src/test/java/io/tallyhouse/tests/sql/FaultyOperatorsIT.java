@@ -1,5 +1,6 @@
 package io.tallyhouse.tests.sql;
 
+import io.tallyhouse.model.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -231,6 +232,21 @@ class FaultyOperatorsIT extends SqlTest {
                 !DECIMAL(38, n) @ SELECT list_aggregate([1234567890123456.77, 1234567890123456.79], 'median')
                 !DECIMAL(38, n) @ SELECT mad(x) FROM (VALUES (1234567890123456.71), (1234567890123456.79)) v(x)
                 true|true       @ SELECT list_aggregate([1.5, 2.5], 'median') = 2, mad(x) = 0.5 FROM (VALUES (1.5), (2.5)) v(x)""");
+    }
+
+    @Test
+    void twoRareFormsAreRefusedHoweverTheyAreSpelled() {
+        assertCases("""
+                !UHUGEINT   @ FROM (SELECT range::UHUGEINT AS n FROM range(2)) WHERE n + 1 < ~0::UHUGEINT
+                !count(t.*) @ SELECT count(b.*) FROM (SELECT 1 AS n) a LEFT JOIN (SELECT NULL AS m) b ON n = 1""");
+    }
+
+    @Test
+    void aLongFractionInJsonKeepsItsDigits() {
+        KnownBug.stillFails(
+                "0.12345678901234568",
+                () -> assertThat(rows("SELECT '{\"n\": 0.12345678901234567891}' ->> 'n'"))
+                        .containsExactly("0.12345678901234567891"));
     }
 
     @Test

@@ -107,7 +107,7 @@ class SqlRoundingIT extends SqlTest {
                 2,3,4 @ p -> 'revenue' > 0
                 2     @ id > 0 AND p->'utm'->'source' = 'ad' AND 0 < p->'revenue'
                 2     @ id > 0 AND p->'utm'->>'source' IN ('ad')
-                2     @ (p -> 'pl' || 'an') = 'pro'
+                2     @ (p -> ('pl' || 'an')) = 'pro'
                 2,3,4 @ p ->> 'revenue' > 0
                 1     @ p ->> 'revenue' = 0
                 2     @ p ->> 'plan' = 'pro'

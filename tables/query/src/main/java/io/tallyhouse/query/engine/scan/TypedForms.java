@@ -39,7 +39,7 @@ final class TypedForms {
 
     private final Set<String> cutParts = new HashSet<>();
     private boolean quantifiesAnOrder;
-    private boolean hasBignums;
+    private boolean hasHugeIntegers;
 
     private boolean unnestsAValue;
     private boolean isSuspect;
@@ -85,7 +85,7 @@ final class TypedForms {
                     Stream.of("where_clause", "having", "qualify", "condition").anyMatch(node::has);
             // Even a statement with no table then needs a plan.
             isSuspect |= node.path("setop_type").asText().matches("EXCEPT|INTERSECT");
-            hasBignums |= node.at("/type_expr/type_name").asText().matches("(?i)bignum|varint");
+            hasHugeIntegers |= node.at("/type_expr/type_name").asText().matches("(?i)bignum|varint|uhugeint|uint128");
 
             if (SyntaxTree.function(node).matches("least|greatest")) {
                 isSuspect = true;
@@ -105,7 +105,7 @@ final class TypedForms {
     boolean needsPlan() {
         return isSuspect
                 || cutsTexts
-                || hasBignums
+                || hasHugeIntegers
                 || quantifiesAnOrder
                 || unnestsAValue
                 || asofJoins > 0
@@ -205,6 +205,12 @@ final class TypedForms {
                         && operands.valueStream()
                                 .anyMatch(operand -> typesIn(operand).contains("ARRAY")),
                 "a fixed-length array in a running window with no order; cast it to a list");
+        refuseIf(
+                call.path("type").asText().startsWith("COMPARE_")
+                        && operands.valueStream()
+                                .anyMatch(side -> side.at("/qname/path/2").asText().matches("[-+*]")
+                                        && typesIn(side).contains("UHUGEINT")),
+                "arithmetic of UHUGEINT that is compared; compare the column itself, or cast it to HUGEINT");
         refuseIf(
                 name.equals("entropy") && typesIn(operands.path(0)).contains("INTERVAL"),
                 "the entropy of intervals; use their epoch");

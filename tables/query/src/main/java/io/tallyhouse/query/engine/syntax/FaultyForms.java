@@ -74,6 +74,7 @@ public final class FaultyForms {
         samples.respell(node);
         calls.guardUnnests(node);
         calls.addPartsInOrder(node);
+ SyntaxTree.arguments(node).forEach(this::keepBignumOutOfPlan);
         if (node.has("select_list")) {
             Stream.of("where_clause", "having", "qualify").map(node::path).forEach(this::hideTestsOfDraws);
         }
@@ -109,6 +110,17 @@ public final class FaultyForms {
             }
         } else if (type.equalsIgnoreCase("JSON")) {
             text.replace(cast, "tallyhouse_as_json%s(%s)".formatted(TextCasts.suffixFor(value), text.operand(value)));
+        }
+    }
+
+    /** DuckDB computes a call's constant arguments as it binds, and a plan with a BIGNUM constant has no form in JSON. */
+    private void keepBignumOutOfPlan(JsonNode argument) {
+        JsonNode value = argument.path("child");
+        if (argument.at("/type_expr/type_name").asText().matches("(?i)bignum|varint")
+                && value.has("literal")
+                && text.isAsWritten(value)
+                && !text.follows(value, "BIGNUM")) {
+            text.replace(value, "(SELECT %s)".formatted(text.operand(value)));
         }
     }
 

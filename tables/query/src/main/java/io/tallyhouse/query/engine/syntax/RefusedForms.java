@@ -162,8 +162,8 @@ public final class RefusedForms {
     private static boolean failsOnNulls(JsonNode test, String table) {
         JsonNode names = test.path("column_names");
         if (!names.isEmpty()) {
-            return names.size() == 1
-                    || names.valueStream().anyMatch(name -> Ascii.equalsIgnoreCase(name.asText(), table));
+            // A bare name may be another table's.
+            return names.valueStream().limit(names.size() - 1).anyMatch(name -> Ascii.equalsIgnoreCase(name.asText(), table));
         }
         if (SyntaxTree.type(test).equals("CONJUNCTION_OR")) {
             return test.path("children").valueStream().allMatch(term -> failsOnNulls(term, table));
