@@ -747,6 +747,11 @@ def test_a_parameter_has_the_type_of_what_it_meets_in_the_bound_statement(url: s
         timestamp int4 | WITH s AS (FROM o WHERE made > $1) UPDATE u SET n = $2 WHERE id IN (SELECT id FROM s)
         text float8    | INSERT INTO u (id, n) SELECT id, $1 FROM o WHERE n > $2
         float8         | CREATE TABLE c AS FROM o WHERE n > $1
+        numeric int4   | FROM o WHERE extract(hour FROM made) >= $1 AND id = $2
+        numeric        | FROM (SELECT round(id) AS r FROM o) WHERE r >= $1
+        text int4      | SELECT j ->> $1 FROM u WHERE id = $2 GROUP BY j ->> $1
+        float8         | SELECT n > $1 FROM o GROUP BY n > $1
+        float8         | CREATE TABLE c AS FROM o WHERE _last_updated_sequence_number > consumed('o') AND n > $1
         int4 date float8 int4 | MERGE INTO u USING o USING (id) WHEN MATCHED AND u.n > $1 THEN UPDATE SET made = $2 \
             WHEN NOT MATCHED AND n > $3 THEN INSERT (n) VALUES ($4)"""
     with psycopg.connect(url, autocommit=True) as db:

@@ -8,9 +8,9 @@ import psycopg
 import pytest
 from psycopg.types.json import Json
 from psycopg.types.numeric import Float4
+from test_postgres import url_of
 
 from tenants import Tenant
-from test_postgres import url_of
 
 SCALARS = {
     "BOOLEAN": ["true", "false"],
@@ -101,3 +101,11 @@ def test_a_batch_stores_what_single_inserts_do(tenant: Tenant) -> None:
         db.execute("TRUNCATE t")
         db.cursor().executemany(insert, rows)
         assert db.execute("FROM t ORDER BY n").fetchall() == singly
+
+
+def test_copy_keeps_the_strings_of_an_object_for_a_map_of_json(tenant: Tenant) -> None:
+    with psycopg.connect(url_of(tenant), autocommit=True) as db:
+        db.execute("CREATE TABLE t (m MAP(TEXT, JSON))")
+        with db.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write('{"zip": "12345"}')
+        assert db.execute("SELECT json_type(m['zip']) FROM t").fetchall() == [("VARCHAR",)]

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds the types of parameters that have none, from the bound statement. Drivers such as pgx and asyncpg ask for the types first, and
@@ -90,14 +91,29 @@ final class ParameterTypes {
             }
         }
         uses.query().ifPresent(query -> {
-            List<Object> used = marks.subList(0, Placeholders.in(query).count());
-            for (PgColumn column : workers.describe(DescribeParameters.VERB + " " + query, List.of(), used)) {
-                Splitter.on(' ')
-                        .omitEmptyStrings()
-                        .split(column.name())
-                        .forEach(place -> byPlace.put(Integer.valueOf(place), column.type()));
+            List<Integer> indexes = places.indexes();
+            if (!describe(query, marks) && Set.copyOf(indexes).size() < indexes.size()) {
+                // An expression that GROUP BY repeats must have the same mark in both places.
+                Map<Integer, Object> firstMarks = new HashMap<>();
+                List<Object> shared = IntStream.range(0, marks.size())
+                        .mapToObj(place -> firstMarks.computeIfAbsent(indexes.get(place), _ -> marks.get(place)))
+                        .toList();
+                var _ = describe(query, shared);
             }
         });
+    }
+
+    /** False if no mark has a type, as when the query does not bind. */
+    private boolean describe(String query, List<Object> marks) {
+        List<Object> used = marks.subList(0, Placeholders.in(query).count());
+        boolean hasTypes = false;
+        for (PgColumn column : workers.describe(DescribeParameters.VERB + " " + query, List.of(), used)) {
+            for (String place : Splitter.on(' ').omitEmptyStrings().split(column.name())) {
+                byPlace.putIfAbsent(Integer.valueOf(place), column.type());
+                hasTypes = true;
+            }
+        }
+        return hasTypes;
     }
 
     private static void unlessRefused(Runnable step) {

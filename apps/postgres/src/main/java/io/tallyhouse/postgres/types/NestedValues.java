@@ -6,8 +6,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.google.common.collect.Lists;
-import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -50,12 +50,12 @@ final class NestedValues {
         Type type = field == null ? null : field.type();
         switch (in.currentToken()) {
             case START_OBJECT -> {
-                if (field != null && type instanceof Types.MapType map) {
+                if (field != null && type instanceof Types.MapType) {
                     copyMap(
                             in,
                             out,
-                            DeclaredTypes.part(field, map.fields().getFirst()),
-                            DeclaredTypes.part(field, map.fields().getLast()));
+                            SqlTypes.parts(field).getFirst(),
+                            SqlTypes.parts(field).getLast());
                     return;
                 }
                 out.writeStartObject();
@@ -72,8 +72,8 @@ final class NestedValues {
                     copy(
                             in,
                             out,
-                            field != null && type instanceof Types.ListType list
-                                    ? DeclaredTypes.part(field, list.fields().getFirst())
+                            field != null && type instanceof Types.ListType
+                                    ? SqlTypes.parts(field).getFirst()
                                     : null);
                 }
                 out.writeEndArray();
@@ -90,7 +90,10 @@ final class NestedValues {
 
     private static void copyString(String text, JsonGenerator out, Types.@Nullable NestedField field)
             throws IOException {
-        if (field != null && DeclaredTypes.isJson(field) && isJson(text)) {
+        if (field != null
+                && field.type() instanceof Types.StringType
+                && SqlTypes.readName(field).equals("JSON")
+                && isJson(text)) {
             out.writeRawValue(text);
         } else {
             out.writeString(field == null ? text : respelled(text, field.type()));
@@ -115,9 +118,12 @@ final class NestedValues {
             entries.add(Map.entry(name, rewritten(in)));
         }
         out.writeStartObject();
-        for (Map.Entry<String, String> entry : paired(entries).orElse(entries)) {
+        Optional<List<Map.Entry<String, String>>> sent = paired(entries);
+        // Only COPY's own form has a JSON value inside a string.
+        boolean keepsValues = sent.isEmpty() && value.type() instanceof Types.StringType;
+        for (Map.Entry<String, String> entry : sent.orElse(entries)) {
             out.writeFieldName(respelled(entry.getKey(), key.type()));
-            out.writeRawValue(forCast(entry.getValue(), value));
+            out.writeRawValue(keepsValues ? entry.getValue() : forCast(entry.getValue(), value));
         }
         out.writeEndObject();
     }

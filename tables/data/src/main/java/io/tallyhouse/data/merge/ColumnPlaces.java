@@ -75,7 +75,8 @@ record ColumnPlaces(ByteBuffer described, Stored[] stored, List<Integer> lacking
                     case TimestampLogicalTypeAnnotation time -> time.getUnit() == TimeUnit.MICROS;
                     case TimeLogicalTypeAnnotation time -> time.getUnit() == TimeUnit.MICROS;
                     // Only the merge by rows checks that each value fits its bits.
-                    case LogicalTypeAnnotation.IntLogicalTypeAnnotation integer -> integer.getBitWidth() >= Integer.SIZE;
+                    case LogicalTypeAnnotation.IntLogicalTypeAnnotation integer ->
+                        integer.getBitWidth() >= Integer.SIZE;
                     case null -> true;
                     case LogicalTypeAnnotation other -> !other.equals(LogicalTypeAnnotation.unknownType());
                 };

@@ -1,7 +1,5 @@
 package io.tallyhouse.data.parquet;
 
-import io.tallyhouse.data.parquet.ParquetFile;
-import io.tallyhouse.data.parquet.RowReader;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -180,6 +180,7 @@ class SqlHalfDaysIT extends SqlTest {
                 !short year @ FROM t0 AT (TIMESTAMP => '3/4/27')
                 !2 columns  @ SELECT (SELECT s, s FROM t0)::DATE
                 true|true   @ SELECT TRY_CAST(s AS DATE) IS NULL, TRY_CAST(p.day AS TIMESTAMP) IS NULL FROM t1
+                4           @ SELECT day((TRY_CAST({a: s, b: '10-12-14'} AS STRUCT(a DATE, b TEXT))).a) FROM t0
                 3|-43       @ SELECT year('0003-04-27'::DATE), year('0044-03-15 (BC)'::DATE)
                 4           @ SELECT day((s[:10] || ' 10:00:00 PM')::DATE) FROM t0""");
     }

@@ -208,8 +208,9 @@ final class TypedForms {
         refuseIf(
                 call.path("type").asText().startsWith("COMPARE_")
                         && operands.valueStream()
-                                .anyMatch(side -> side.at("/qname/path/2").asText().matches("[-+*]")
-                                        && typesIn(side).contains("UHUGEINT")),
+                                .anyMatch(side ->
+                                        side.at("/qname/path/2").asText().matches("[-+*]")
+                                                && typesIn(side).contains("UHUGEINT")),
                 "arithmetic of UHUGEINT that is compared; compare the column itself, or cast it to HUGEINT");
         refuseIf(
                 name.equals("entropy") && typesIn(operands.path(0)).contains("INTERVAL"),

@@ -2,15 +2,15 @@ package io.tallyhouse.query.engine.statement;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Joiner;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
-import com.google.common.collect.Multimaps;
+import io.tallyhouse.query.engine.syntax.ConsumedCalls;
 import io.tallyhouse.query.engine.syntax.ParameterMarks;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -24,12 +24,11 @@ public final class DescribeParameters {
 
     /** Returns the query that gives the result. */
     static String answer(StatementContext session, SqlTokens tokens) {
-        String query = ParameterMarks.withElementsForLists(tokens.text());
-        Map<Integer, String> types = plan(session, query)
+        String query = ConsumedCalls.replaced(ParameterMarks.withElementsForLists(tokens.text()), _ -> 0L);
+        Multimap<String, Integer> places = plan(session, query)
                 .or(() -> plan(session, withoutComputedOperands(session, query)))
                 .map(ParameterMarks::typesIn)
-                .orElse(Map.of());
-        Multimap<String, Integer> places = Multimaps.index(types.keySet(), types::get);
+                .orElseGet(HashMultimap::create);
         List<String> columns = new ArrayList<>(List.of("NULL::VARCHAR AS \" \""));
         places.asMap()
                 .forEach((type, own) -> columns.add("%s AS %s"

@@ -33,7 +33,7 @@ final class MergeStatement {
     private static final Pattern COLUMN = Pattern.compile("(?:(\\w+|\"[^\"]+\")\\.)?([A-Za-z_]\\w*|\"[^\"]+\")");
 
     private final TargetTable target;
-    private final String with;
+
     private final String source;
     private final String alias;
     private final Supplier<List<StatementContext.Column>> sourceColumns;
@@ -41,7 +41,7 @@ final class MergeStatement {
 
     private MergeStatement(TargetTable target, String with, String source, String alias) {
         this.target = target;
-        this.with = with;
+
         this.source = source;
         this.alias = alias;
         this.sourceColumns = Suppliers.memoize(

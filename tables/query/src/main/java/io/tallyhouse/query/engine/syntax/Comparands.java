@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import io.tallyhouse.query.engine.syntax.Meeting.Operand;
 import io.tallyhouse.query.engine.syntax.Meeting.Role;
 import io.tallyhouse.query.engine.syntax.ValueType.Kind;
@@ -180,11 +181,22 @@ final class Comparands {
                 side.is(Kind.JSON) ? cast.apply(textOf(value)) : side.is(Kind.TEXT) ? cast.apply(value) : value);
     }
 
-    /** A plain cast would drop a text's offset. */
+    /**
+     * A JSON time that has an offset is before or after a day as an instant is. Any other comparison drops the offset, as storing
+     * does, so that a value equals what was stored from it.
+     */
     private List<UnaryOperator<String>> asLocalTimes() {
-        return each(side -> value -> side.type().isTextual()
-                ? "tallyhouse_local(%s)".formatted(side.is(Kind.JSON) ? textOf(value) : value)
-                : value);
+        List<UnaryOperator<String>> plain = castTo("TIMESTAMP");
+        if (!test.isOrdering()
+                || has(side -> side.is(Kind.TIME) && !side.type().id().equals("DATE"))) {
+            return plain;
+        }
+        return Streams.<Side, UnaryOperator<String>, UnaryOperator<String>>zip(
+                        sides.stream(),
+                        plain.stream(),
+                        (side, cast) ->
+                                side.is(Kind.JSON) ? value -> "tallyhouse_local(%s)".formatted(textOf(value)) : cast)
+                .toList();
     }
 
     private List<UnaryOperator<String>> asNumbers() {

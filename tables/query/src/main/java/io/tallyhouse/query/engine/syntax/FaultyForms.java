@@ -74,7 +74,7 @@ public final class FaultyForms {
         samples.respell(node);
         calls.guardUnnests(node);
         calls.addPartsInOrder(node);
- SyntaxTree.arguments(node).forEach(this::keepBignumOutOfPlan);
+        SyntaxTree.arguments(node).forEach(this::keepBignumOutOfPlan);
         if (node.has("select_list")) {
             Stream.of("where_clause", "having", "qualify").map(node::path).forEach(this::hideTestsOfDraws);
         }

@@ -3,11 +3,11 @@ package io.tallyhouse.query.engine.syntax;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -23,6 +23,10 @@ public final class ParameterMarks {
     private static final Pattern MARK = Pattern.compile(PREFIX + "\\d{1,5}");
     private static final Pattern PASSES_ON =
             Pattern.compile("list_value|row|struct_pack|least|greatest|nullif|if|min|max");
+    /** These give integers here, but a program for PostgreSQL may compare them with a fraction. */
+    private static final Pattern WHOLE_ONLY_HERE = Pattern.compile(
+            "date_?part|year|quarter|month|week|day(of.*)?|isodow|hour|minute|(milli|micro)?second|round|trunc|floor|ceil(ing)?|sign");
+
     private static final Traverser<JsonNode> NODES = Traverser.forTree(parent -> parent);
 
     private ParameterMarks() {}
@@ -72,29 +76,47 @@ public final class ParameterMarks {
     }
 
     /**
-     * The types of the marks that are compared as they are, or that count rows, by their places. Anywhere else the cast says too
+     * The places of the marks that are compared as they are, or that count rows, by their types. Anywhere else the cast says too
      * little: beside an integer, a factor would be an integer too.
      */
-    public static Map<Integer, String> typesIn(JsonNode plan) {
-        SetMultimap<Integer, String> found = HashMultimap.create();
+    public static SetMultimap<String, Integer> typesIn(JsonNode plan) {
+        boolean mayHaveFractions = hasFractionsInPostgres(plan);
+        Map<Integer, String> found = new HashMap<>();
         for (JsonNode node : NODES.depthFirstPreOrder(plan)) {
-            Iterable<JsonNode> operands =
-                    node.path("type").asText(node.path("comparison").asText()).startsWith("COMPARE_")
-                            ? Iterables.concat(node, node.path("children"))
-                            : node.has("limit_val")
-                                    ? List.of(node.at("/limit_val/expression"), node.at("/offset_val/expression"))
-                                    : List.of();
-            for (JsonNode operand : operands) {
+            String test = node.path("type").asText(node.path("comparison").asText());
+            boolean isCompared = test.startsWith("COMPARE_");
+            for (JsonNode operand : isCompared ? Iterables.concat(node, node.path("children")) : rowCounts(node)) {
                 JsonNode value = SyntaxTree.type(operand).equals("OPERATOR_CAST") ? operand.at("/children/0") : operand;
                 String mark = value.at("/value/value").asText();
                 if (MARK.matcher(mark).matches()) {
-                    found.put(Integer.valueOf(mark.substring(PREFIX.length())), scalarName(ValueType.of(operand)));
+                    // Such a function's result can also come as a subquery's column.
+                    boolean takesFractions = isCompared
+                            && mayHaveFractions
+                            && ValueType.of(operand).kind() == ValueType.Kind.EXACT
+                            && (test.matches(".*(THAN|BETWEEN).*") || hasFractionsInPostgres(node));
+                    // With COLUMNS, one place meets several types.
+                    found.merge(
+                            Integer.valueOf(mark.substring(PREFIX.length())),
+                            takesFractions ? "DECIMAL(18, 3)" : scalarName(ValueType.of(operand)),
+                            (one, other) -> one.equals(other) ? one : "VARCHAR");
                 }
             }
         }
-        // With COLUMNS, one place meets several types.
-        return Maps.transformValues(
-                Multimaps.asMap(found), types -> types.size() == 1 ? Iterables.getOnlyElement(types) : "VARCHAR");
+        return Multimaps.invertFrom(Multimaps.forMap(found), HashMultimap.create());
+    }
+
+    private static List<JsonNode> rowCounts(JsonNode node) {
+        return node.has("limit_val")
+                ? List.of(node.at("/limit_val/expression"), node.at("/offset_val/expression"))
+                : List.of();
+    }
+
+    private static boolean hasFractionsInPostgres(JsonNode planned) {
+        return Iterables.any(
+                NODES.depthFirstPreOrder(planned),
+                call -> WHOLE_ONLY_HERE
+                        .matcher(call.at("/qname/path/2").asText())
+                        .matches());
     }
 
     private static String scalarName(ValueType type) {

@@ -163,7 +163,9 @@ public final class RefusedForms {
         JsonNode names = test.path("column_names");
         if (!names.isEmpty()) {
             // A bare name may be another table's.
-            return names.valueStream().limit(names.size() - 1).anyMatch(name -> Ascii.equalsIgnoreCase(name.asText(), table));
+            return names.valueStream()
+                    .limit(names.size() - 1)
+                    .anyMatch(name -> Ascii.equalsIgnoreCase(name.asText(), table));
         }
         if (SyntaxTree.type(test).equals("CONJUNCTION_OR")) {
             return test.path("children").valueStream().allMatch(term -> failsOnNulls(term, table));

@@ -1,10 +1,12 @@
 package io.tallyhouse.query.engine.syntax;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -43,6 +45,11 @@ public final class SqlTypes {
         return DeclaredTypes.isJson(field)
                 ? DeclaredTypes.JSON
                 : name(field.type(), part -> readName(DeclaredTypes.part(field, part)));
+    }
+
+    /** A list's element, or a map's key and value, each as it is declared. */
+    public static List<Types.NestedField> parts(Types.NestedField field) {
+        return Lists.transform(field.type().asNestedType().fields(), part -> DeclaredTypes.part(field, part));
     }
 
     /** A scan gives a coarse timestamp as a plain one, so a column that a query passes on must take its type back. */

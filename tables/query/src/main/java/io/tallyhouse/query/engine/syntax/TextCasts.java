@@ -73,14 +73,15 @@ public enum TextCasts {
     /** Given a value of the cast's type too, it passes over the texts that stay text. */
     private String macro(String mending) {
         String count = "len(regexp_extract_all(%s::VARCHAR, '%s'))";
+        String matches = "system.main.regexp_matches(value::VARCHAR, '%s')".formatted(pattern);
         UnaryOperator<String> body = test -> """
                 CASE WHEN typeof(value) NOT SIMILAR TO '(?s).*(VARCHAR|JSON|ENUM|VARIANT).*' THEN value %s
                     WHEN %s THEN tallyhouse_fail(value, 'DuckDB misreads %s') ELSE value END""".formatted(mending, test, advice);
         return "CREATE MACRO tallyhouse_no_%s(value) AS %s, (value, target) AS %s"
                 .formatted(
                         this,
-                        body.apply("system.main.regexp_matches(value::VARCHAR, '%s')".formatted(pattern)),
-                        body.apply(count.formatted("value", pattern) + " > "
+                        body.apply(matches),
+                        body.apply("NOT " + matches + " THEN value WHEN " + count.formatted("value", pattern) + " > "
                                 + count.formatted("cast_to_type(value, target)", pattern)));
     }
 
@@ -173,9 +174,8 @@ public enum TextCasts {
         JsonNode value = cast.path("child");
         String operand = text.operand(value);
         Optional<String> target = Optional.empty();
-        if (!cast.path("try_cast").asBoolean()
-                && cast.path("type_expr").findValuesAsText("type_name").stream()
-                        .anyMatch(type -> type.matches("(?i)varchar|text"))) {
+        if (cast.path("type_expr").findValuesAsText("type_name").stream()
+                .anyMatch(type -> type.matches("(?i)varchar|text"))) {
             text.replace(value, "NULL");
             target = Optional.of(text.operand(cast));
         }
