@@ -30,14 +30,17 @@ import java.util.concurrent.ConcurrentHashMap;
  * without it. See journal/design/engine-visits.md.
  */
 public final class VisitRelay implements RenderedObjects {
+    private static final String STILL_RENDERING = "another node is still rendering the table's manifest list";
+    private static final CompletableFuture<Boolean> NONE_OPEN = CompletableFuture.completedFuture(true);
+
     private record Read(String node, TableId table, String path, String userAgent) {}
 
     private final RenderedObjects local;
     private final Transport transport;
     private final Scheduler scheduler;
 
-    /** The other node cannot tell that a client has left, so its next try joins the call that is still open. */
-    private final Map<Read, CompletableFuture<ByteString>> open = new ConcurrentHashMap<>();
+    /** The other node cannot tell that a client has left, so its next try first waits for the call that is still open. */
+    private final Map<Read, CompletableFuture<Boolean>> open = new ConcurrentHashMap<>();
 
     private VisitRelay(RenderedObjects local, Transport transport, Scheduler scheduler) {
         this.local = local;
@@ -85,7 +88,7 @@ public final class VisitRelay implements RenderedObjects {
     }
 
     static Optional<FoundObject> await(CompletableFuture<ByteString> asked) {
-        ByteString reply = LongWait.on(asked, "another node is still rendering the table's manifest list");
+        ByteString reply = LongWait.on(asked, STILL_RENDERING);
         return Optional.of(StoredMessages.parse(RenderedFile.parser(), reply))
                 .filter(file -> !file.getKey().isEmpty())
                 .map(VisitRelay::decode);
@@ -134,14 +137,16 @@ public final class VisitRelay implements RenderedObjects {
                 return local.resolve(table, path, userAgent);
             }
             Read read = new Read(node, table, path, userAgent);
-            CompletableFuture<ByteString> asked =
-                    open.computeIfAbsent(read, _ -> ask(transport, node, table, path, userAgent));
-            // Whoever waits must find it gone, or a second read could be given the first one's answer.
-            CompletableFuture<ByteString> ended = asked.whenComplete((_, _) -> open.remove(read, asked));
+            // Its answer is from before this request, so that is not passed on.
+            LongWait.on(open.getOrDefault(read, NONE_OPEN), STILL_RENDERING);
+            CompletableFuture<ByteString> asked = ask(transport, node, table, path, userAgent);
+            CompletableFuture<Boolean> ended = asked.handle((_, _) -> true);
+            open.put(read, ended);
+            var _ = ended.thenRun(() -> open.remove(read, ended));
             try {
-                return await(ended);
+                return await(asked);
             } catch (RequestException failure) {
-                if (IcebergRefusals.isFinal(failure) || !ended.isDone()) {
+                if (IcebergRefusals.isFinal(failure) || !asked.isDone()) {
                     throw failure;
                 }
                 return local.resolve(table, path, userAgent);

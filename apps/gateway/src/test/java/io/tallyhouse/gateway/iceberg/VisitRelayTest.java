@@ -83,7 +83,7 @@ class VisitRelayTest {
     }
 
     @Test
-    void theTriesOfAClientThatKeepsLeavingShareOneCall() {
+    void theTriesOfAClientThatKeepsLeavingAddNoCalls() {
         CountDownLatch rendered = new CountDownLatch(1);
         node("slow", () -> {
             Uninterruptibles.awaitUninterruptibly(rendered);

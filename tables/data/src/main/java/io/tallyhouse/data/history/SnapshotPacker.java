@@ -12,7 +12,7 @@ import java.util.List;
  * buffers, so it is for one thread.
  */
 public final class SnapshotPacker {
-    /** Larger blocks compress better, but each reply unpacks and writes one at each end of the history. */
+    /** Larger blocks compress better, but each reply unpacks and writes one at each end of the history. All nodes must agree on it. */
     public static final int BLOCK_SNAPSHOTS = 64;
 
     private final Lz4Compressor compressor = new Lz4Compressor();
