@@ -27,6 +27,7 @@ On 14 cores the rendering took 2.3 and 2.4 s, and that slowest list 0.80 and 0.2
 
 **This is probably not why loads of the largest table failed on nine servers.** A later run there showed them refused at the table's leader, as long queries that had waited.
 We gave three nodes that table alone at its full size and rate, with a thirtieth of the other tables. None of its 197 loads failed, and a list cost about 14 ms of CPU, mostly to rewrite manifests that had lost files to compaction.
+An eighth of that planned a new Avro reader for each block of over 8 KB. A reader is now used again unless a single record was that large; we did not time it again.
 
 ## Options that we did not build
 

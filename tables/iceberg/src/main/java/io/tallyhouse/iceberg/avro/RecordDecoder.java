@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.avro;
 
+import org.apache.avro.io.BinaryDecoder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -23,10 +24,10 @@ final class RecordDecoder {
     private static final int MAX_DEPTH = 16;
     private static final int MAX_SCHEMA_NODES = 5000;
     private static final int IDLE_READERS = 4;
-    /** An idle reader keeps its last record. A larger block is worth a reader of its own. */
-    private static final int SMALL_BLOCK_BYTES = 8 << 10;
+    /** An idle reader keeps parts of its last records, so one that has read a larger record is not used again. */
+    private static final int SMALL_RECORD_BYTES = 8 << 10;
 
-    private static final int HEAP_PER_BLOCK_BYTE = 8;
+    private static final int HEAP_PER_RECORD_BYTE = 8;
     private static final long CACHE_BYTES = 32 << 20;
 
     private record Key(String schema, UntrustedAvro.RecordType type) {}
@@ -35,7 +36,7 @@ final class RecordDecoder {
             .maximumWeight(CACHE_BYTES)
             .weigher((Key key, RecordDecoder decoder) ->
                     Ints.saturatedCast(AvroHeader.heapBytes(key.schema(), decoder.schema)
-                            + (long) IDLE_READERS * SMALL_BLOCK_BYTES * HEAP_PER_BLOCK_BYTE))
+                            + (long) IDLE_READERS * SMALL_RECORD_BYTES * HEAP_PER_RECORD_BYTE))
             .build();
 
     private final Schema schema;
@@ -63,13 +64,15 @@ final class RecordDecoder {
 
     /** The block must have passed {@link AvroShape}. */
     void forEach(byte[] block, long records, Consumer<Object> action) throws IOException {
-        boolean isSmall = block.length <= SMALL_BLOCK_BYTES;
-        Reader reader = Objects.requireNonNullElseGet(isSmall ? idle.poll() : null, Reader::new);
-        Decoder in = DecoderFactory.get().binaryDecoder(block, null);
+        Reader reader = Objects.requireNonNullElseGet(idle.poll(), Reader::new);
+        BinaryDecoder in = DecoderFactory.get().binaryDecoder(block, null);
+        boolean allWereSmall = true;
         for (long record = 0; record < records; record++) {
+            int bytesLeft = in.inputStream().available();
             action.accept(reader.read(in));
+            allWereSmall &= bytesLeft - in.inputStream().available() <= SMALL_RECORD_BYTES;
         }
-        if (isSmall) {
+        if (allWereSmall) {
             idle.offer(reader);
         }
     }

@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg.commit;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,6 +48,14 @@ class UntrustedAvroTest {
         }
     }
 
+    private record CountedReaders(AtomicInteger made) implements UntrustedAvro.RecordType {
+        @Override
+        public DatumReader<Object> newReader() {
+            made.incrementAndGet();
+            return new GenericDatumReader<>();
+        }
+    }
+
     private final ImportMemory memory = new ImportMemory(LIMIT_BYTES);
 
     @Test
@@ -54,6 +64,22 @@ class UntrustedAvroTest {
                 .mapToObj(index -> index + "x".repeat(1000))
                 .toList();
         assertThat(read(deflated(records))).isEqualTo(records);
+    }
+
+    @Test
+    void oneReaderServesAllBlocksUntilItHasReadALargeRecord() throws IOException {
+        CountedReaders type = new CountedReaders(new AtomicInteger());
+        byte[] manyBlocks = deflated(Collections.nCopies(1000, "x".repeat(1000)));
+        try (ImportMemory.Share share = memory.new Share(1)) {
+            UntrustedAvro avro = new UntrustedAvro(share);
+
+            avro.forEach(new InMemoryInputFile(manyBlocks), type, _ -> {});
+            assertThat(type.made()).hasValue(1);
+
+            avro.forEach(new InMemoryInputFile(deflated(List.of("x".repeat(10_000), "x"))), type, _ -> {});
+            avro.forEach(new InMemoryInputFile(manyBlocks), type, _ -> {});
+            assertThat(type.made()).hasValue(2);
+        }
     }
 
     @ParameterizedTest
