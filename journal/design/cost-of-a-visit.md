@@ -87,6 +87,26 @@ It now inflates a reply straight into an array of the right size, which saves un
 
 Readers now have a credential that only reads. That moves them out of the engines' queue, so **their figures are not of the same load as 0.6.0's.**
 
+## Width on 32 cores
+
+There long work used under a core of each node in a burst, though it had three places. We guessed that its 24 open jobs mostly waited for commands, and that more of them would help. **That was wrong.**
+
+One run of the mixed load at 5,000 writes a second had a burst of 3,600 engines every 24 s, with a variant for each. The host took 0.03 cores. Nothing failed, every answer was right, and 3.3 to 4.0 cores were idle in each burst.
+The first three bursts were mostly first visits, and the nodes grew warmer throughout.
+
+| burst | variant | engines' p50; p99, s | p99 of a commit; a whole write; a reader's load and list, ms |
+|---|---|---|---|
+| 1 | at least 72 open jobs | 9.2; 17.3 | 32; 465; 2,629 |
+| 2 | as it was | 6.3; 15.2 | 80; 798; 1,942 |
+| 3 | 72, and at least six places | 2.2; 8.6 | 168; 1,869; 890 |
+| 4 | as it was | 4.5; 11.0 | 235; 736; 747 |
+| 5 | at least 72 open jobs | 5.8; 12.3 | 73; 585; 2,979 |
+| 6 | 72, and at least six places | 1.5; 5.8 | 108; 466; 962 |
+| 7 | as it was | 2.1; 10.2 | 72; 422; 1,514 |
+| 8, half as long | at least 72 open jobs | 2.8; 7.1 | 143; 588; 1,005 |
+
+Six places drained a burst about two fifths faster, probably because a thread of low priority keeps its place while it waits for a core. What they cost a commit is lost in the noise of two bursts.
+
 ## What stands in the way
 
 A p99 of 1 s needs 2,250 visits a second, which on a dozen spare cores is 5 ms for the nodes and the generator together. With a tenth of the history, and not counting the compilers, they still needed 17 and 4.6.
