@@ -37,9 +37,9 @@ A cell has the median of the variant's seconds' p99 for a commit, and then the p
 | **16 uploads at a time** | | | 21; 159 | 20; 111 |
 | that, and a slice overruns after 10 ms on a crowded node | | | 26; 173 | 42; 291 |
 | the last, and long work never stands back | | | 23; 315 | 49; 296 |
-| the same overrun, and **uploads' threads at nice 5** | | | **13; 304** | **13; 371** |
+| the same overrun, and uploads' threads at nice 5 | | | 13; 304 | 13; 371 |
 | that, and compilers, RocksDB and children at nice 7 | | | 14; 210 | 21; 347 |
-| the same overrun, and the commit's threads at nice -7 | | | 14; 213 | 19; 417 |
+| the same overrun, and **the commit's threads at nice -7** | | | **14; 213** | **19; 417** |
 | 48 uploads, or 16 beside 16 commits, with an overrun of 20 ms | 41; 183 | 45; 174 | | |
 | 24, or 8 beside 8 commits | 28; 124 | 65; 270 | | |
 | 48, and uploads' threads at nice 5 | 29; 149 | 33; 183 | | |
@@ -52,13 +52,28 @@ The second run also had 12 and 5 uploads at a time, and a number that followed t
 ## What we chose
 
 - **Uploads are paced whenever the node has other requests.** A sixth of the window may be under way, or 1.5 times the recent mean if that is more, so steady traffic never queues. From 0.25 to 0.75 s of a queue, that widens to the whole window. By itself it cut the p99 by 2.6 times, and the whole write's not at all.
-- **The S3 port's loops and the store's relay and writer run at nice 5** while long work has its low priority. That cut it by 1.6 to 2 times more. **It cost the whole write,** whose p99 nearly doubled on these cores. Raising the commit's threads gains the same, but needs a privilege.
+- **The API's loops, Raft, its log and the leaders' appliers run at nice -5,** where the process may do that. At -7 that cut the p99 by about two times more. A node without the privilege keeps the usual priority. [We first lowered the uploads instead.](#lowering-the-uploads-was-a-mistake)
 - **A paced queue is not congestion, and neither is one pause.** Congestion used to end the pacing, and long work's standing back, just when a tick was long. Standing back now depends only on its own budget, of 0.16 s at a time and half of all time. It is that short since a paced tick lasts longer: with no standing back at all, commits were hardly slower, and a burst drained about a third faster.
 - **Refusals need a queue that has been long for a second.** One that had merely not emptied was enough, so a tick that met the last one's tail was refused beside idle cores. It must also hold half a second of work, and not a tenth: a refusal costs its client a second, and light tenants pass the queue anyway.
 
 - **A tenant whose commits wait at the door has one upload under way.** On fresh and overloaded nodes commits waited over a second, while their own tenant's uploads made more of them. Holding everyone's uploads would let a flood of commits starve other tenants.
 
 Only unit tests show the last three, since our ticks were too short to congest a node.
+
+## Lowering the uploads was a mistake
+
+We first gave the S3 port's loops and the store's relay and writer nice 5, since that needs no privilege. The one run on 32 cores with it, on a slow host, had a whole write's p99 of 8.2 s, and a third of its engines failed.
+We had tried it only on cores with room to spare. So we overloaded ours, at 2,500 writes a second and with other work on them, and let variants take turns of 3 s, about 21 s each. The host took 0.03 cores.
+
+| | writes acknowledged a second | commit, p50 |
+|---|---|---|
+| no pacing, and the usual priorities | 2,174 | 166 ms |
+| pacing | 2,211 | 125 ms |
+| pacing, and uploads at nice 5 | 1,389 | 58 ms |
+| **pacing, and commits at nice -5** | **2,419** | **56 ms** |
+| pacing, and both | 1,546 | 31 ms |
+
+On full cores the lowered threads lose to the compilers, the collector and RocksDB too, and no commit comes without its upload. That cost over a third of the throughput. Pacing costs none, since it ends once a queue has lasted.
 
 ## Wrong guesses
 

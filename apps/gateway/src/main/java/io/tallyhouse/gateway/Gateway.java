@@ -40,6 +40,7 @@ import io.tallyhouse.http.HttpServer;
 import io.tallyhouse.http.PortLimits;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.store.UploadReceipts;
+import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.transport.Tls;
 import java.net.InetSocketAddress;
@@ -117,7 +118,9 @@ public final class Gateway implements AutoCloseable {
     }
 
     public HttpPort listen(HttpServer server, InetSocketAddress address) {
-        return server.listen(address, limits, () -> new ApiSession(dispatcher));
+        HttpPort port = server.listen(address, limits, () -> new ApiSession(dispatcher));
+        port.runOnEachLoop(Scheduling::goFirst);
+        return port;
     }
 
     public List<Route> routes() {

@@ -11,11 +11,9 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells Linux which threads must run as soon as they wake. Even with idle cores, it often queues a waking thread behind
@@ -33,14 +31,15 @@ public enum Scheduling {
     /** The number of {@code sched_setattr}, which older C libraries do not wrap. {@code sched_getattr} is the next. */
     private static final Map<String, Long> SET_ATTRIBUTES = Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
 
-    private static final @Nullable Long SET_HERE =
-            SET_ATTRIBUTES.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
-
-    private static final long THIS_THREAD = 0;
     private static final Supplier<MethodHandle> SYSCALL = Suppliers.memoize(Scheduling::linkSyscall);
     private static final int ATTRIBUTES_BYTES = 48;
+    private static final int FLAGS_OFFSET = 8;
     private static final int NICE_OFFSET = 16;
     private static final int SLICE_OFFSET = 24;
+    /** {@code SCHED_FLAG_RESET_ON_FORK}. */
+    private static final long NOT_INHERITED = 1;
+
+    private static final int FIRST_NICENESS = -5;
 
     private final long sliceNanos;
     /** A thread is never made less nice than it is, so -20 leaves it alone. */
@@ -53,27 +52,40 @@ public enum Scheduling {
 
     /** Only for a platform thread. It is a hint: false means that the system did not take it. */
     public boolean applyToThisThread() {
-        return withAttributes(THIS_THREAD, attributes -> {
-                    attributes.set(
-                            JAVA_INT, NICE_OFFSET, Math.max(leastNiceness, attributes.get(JAVA_INT, NICE_OFFSET)));
-                    attributes.set(JAVA_LONG, SLICE_OFFSET, sliceNanos);
-                    return setAttributes(THIS_THREAD, attributes);
-                })
-                .orElse(false);
-    }
-
-    /** @param threadId the kernel's */
-    public static Optional<Integer> nicenessOf(long threadId) {
-        return withAttributes(threadId, attributes -> attributes.get(JAVA_INT, NICE_OFFSET));
-    }
-
-    /** A hint. Without privilege, the system refuses to make a thread less nice. */
-    public static void setNiceness(long threadId, int niceness) {
-        var _ = withAttributes(threadId, attributes -> {
-            boolean differs = attributes.get(JAVA_INT, NICE_OFFSET) != niceness;
-            attributes.set(JAVA_INT, NICE_OFFSET, niceness);
-            return differs && setAttributes(threadId, attributes);
+        return changeThisThread(attributes -> {
+            attributes.set(JAVA_INT, NICE_OFFSET, Math.max(leastNiceness, attributes.get(JAVA_INT, NICE_OFFSET)));
+            attributes.set(JAVA_LONG, SLICE_OFFSET, sliceNanos);
         });
+    }
+
+    /**
+     * For a platform thread that every commit passes. It is {@link #PROMPT}, and if the process is allowed that, it has
+     * three times the usual share of a contended core. What it starts does not. See journal/design/commits-first.md.
+     */
+    public static void goFirst() {
+        PROMPT.applyToThisThread();
+        changeThisThread(attributes -> {
+            // An operator who has given the node another priority means it.
+            if (attributes.get(JAVA_INT, NICE_OFFSET) == 0) {
+                attributes.set(JAVA_INT, NICE_OFFSET, FIRST_NICENESS);
+                attributes.set(JAVA_LONG, FLAGS_OFFSET, NOT_INHERITED);
+            }
+        });
+    }
+
+    private static boolean changeThisThread(Consumer<MemorySegment> change) {
+        Long set = SET_ATTRIBUTES.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+        if (set == null) {
+            return false;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+            if (callForThisThread(set + 1, attributes, ATTRIBUTES_BYTES) != 0) {
+                return false;
+            }
+            change.accept(attributes);
+            return callForThisThread(set, attributes, 0) == 0;
+        }
     }
 
     public ThreadFactory threads(ThreadFactory factory) {
@@ -81,20 +93,6 @@ public enum Scheduling {
             applyToThisThread();
             task.run();
         });
-    }
-
-    /** Empty if the system does not tell them. */
-    private static <T> Optional<T> withAttributes(long threadId, Function<MemorySegment, T> use) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-            return SET_HERE != null && call(SET_HERE + 1, threadId, attributes, ATTRIBUTES_BYTES) == 0
-                    ? Optional.of(use.apply(attributes))
-                    : Optional.empty();
-        }
-    }
-
-    private static boolean setAttributes(long threadId, MemorySegment attributes) {
-        return SET_HERE != null && call(SET_HERE, threadId, attributes, 0) == 0;
     }
 
     @SuppressWarnings("restricted")
@@ -106,9 +104,9 @@ public enum Scheduling {
                 Linker.Option.firstVariadicArg(1));
     }
 
-    private static long call(long number, long threadId, MemorySegment attributes, long argument) {
+    private static long callForThisThread(long number, MemorySegment attributes, long argument) {
         try {
-            return (long) SYSCALL.get().invokeExact(number, threadId, attributes, argument, 0L);
+            return (long) SYSCALL.get().invokeExact(number, 0L, attributes, argument, 0L);
         } catch (Throwable impossible) {
             throw new IllegalStateException(impossible);
         }

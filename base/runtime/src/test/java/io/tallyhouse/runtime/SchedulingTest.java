@@ -26,6 +26,24 @@ class SchedulingTest {
         assertThat(niceness()).as("other threads").isEqualTo(before);
     }
 
+    @Test
+    void aThreadGoesFirstWhereThatIsAllowedButNotThoseThatItStarts()
+            throws IOException, InterruptedException, ExecutionException {
+        int before = niceness();
+        Process probe = new ProcessBuilder("nice", "-n", "-5", "nice").start();
+        int allowed = Integer.parseInt(probe.inputReader().readLine());
+        FutureTask<Integer> ofChild = new FutureTask<>(SchedulingTest::niceness);
+        FutureTask<Integer> own = new FutureTask<>(() -> {
+            Scheduling.goFirst();
+            new Thread(ofChild).start();
+            return niceness();
+        });
+        new Thread(own).start();
+
+        assertThat(own.get()).isEqualTo(before == 0 && allowed == -5 ? -5 : before);
+        assertThat(ofChild.get()).isEqualTo(before);
+    }
+
     private static int nicenessAfter(Scheduling scheduling) throws IOException {
         assertThat(scheduling.applyToThisThread()).isTrue();
         return niceness();

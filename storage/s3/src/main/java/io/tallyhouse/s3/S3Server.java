@@ -11,7 +11,6 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.runtime.Settings;
-import io.tallyhouse.runtime.priority.LongWorkPriority;
 import io.tallyhouse.s3.auth.Authenticator;
 import io.tallyhouse.s3.auth.SignedCredentials;
 import io.tallyhouse.s3.http.S3Session;
@@ -50,7 +49,6 @@ public final class S3Server {
                 address,
                 limits,
                 () -> new S3Session(dispatcher, dispatcher.admission().newSeat(), limits.stall()));
-        port.runOnEachLoop(LongWorkPriority::enlistForUploads);
         Gauge.builder("s3.connections", port::connectionCount).register(meters);
         return port;
     }

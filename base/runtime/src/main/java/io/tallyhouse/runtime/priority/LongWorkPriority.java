@@ -19,7 +19,6 @@ import java.util.function.Consumer;
  */
 public final class LongWorkPriority {
     private static final ThreadTimes TIMES = new ThreadTimes();
-    private static final UploadThreads UPLOADS = new UploadThreads();
 
     private static volatile boolean isWatched;
     private static volatile boolean yields;
@@ -41,13 +40,6 @@ public final class LongWorkPriority {
         (isYielding ? Scheduling.BACKGROUND : Scheduling.PATIENT).applyToThisThread();
         if (isWatched) {
             TIMES.addThisThread();
-        }
-    }
-
-    /** Each of the {@link UploadThreads} begins with this. */
-    public static void enlistForUploads() {
-        if (isWatched) {
-            UPLOADS.addThisThread();
         }
     }
 
@@ -73,7 +65,6 @@ public final class LongWorkPriority {
             CoreUse before = use;
             use = coreUse();
             boolean next = guard.after(TIMES.take(), use.since(before)) && ThreadStarts.startAllCarriers();
-            UPLOADS.follow(next);
             if (next != yields) {
                 yields = next;
                 onChange.accept(next);

@@ -66,11 +66,13 @@ public final class SystemPlatform implements Platform {
             Scheduler scheduler) {
         this.scheduler = scheduler;
         this.loop = new ThreadLoop(raftThread.orElse(ownLoopThread));
+        loop.execute(Scheduling::goFirst);
+        logWriter.execute(Scheduling::goFirst);
         // A thread that is busier is woken less often, and finds more of its code and rows still in the cache.
         int threads = Math.min(
                 settings.get(ReplicationSettings.THREADS),
                 Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
-        this.appliers = warmPool("applier", threads, Scheduling.PROMPT::applyToThisThread);
+        this.appliers = warmPool("applier", threads, Scheduling::goFirst);
         this.backgroundAppliers = warmPool("follower-applier", threads, () -> LongWorkPriority.enlist(false));
         this.yieldingAppliers = warmPool("low-follower-applier", threads, () -> LongWorkPriority.enlist(true));
         this.queries = warmPool("group-query", threads, Scheduling.PROMPT::applyToThisThread);

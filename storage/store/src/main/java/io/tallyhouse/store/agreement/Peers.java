@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.upgrade.Gate;
-import io.tallyhouse.runtime.priority.LongWorkPriority;
 import io.tallyhouse.store.disk.Formats;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
@@ -87,9 +86,6 @@ public final class Peers {
         transport.onCall(Service.STORE_CONTROL, remote);
         transport.onCall(Service.STORE_DATA, remote);
         transport.onCall(Service.STORE_WRITES, remote);
-        transport
-                .threadOf(Service.STORE_WRITES)
-                .ifPresent(thread -> thread.execute(LongWorkPriority::enlistForUploads));
     }
 
     public CompletableFuture<Response> call(String node, Request request) {

@@ -8,7 +8,6 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.DiskMark;
 import io.tallyhouse.runtime.Scheduling;
-import io.tallyhouse.runtime.priority.LongWorkPriority;
 import io.tallyhouse.store.format.DiskState;
 import java.io.Closeable;
 import java.io.IOException;
@@ -105,7 +104,6 @@ public final class BatchWriter implements Closeable {
     }
 
     private void run() {
-        LongWorkPriority.enlistForUploads();
         for (boolean stop = false; !stop; ) {
             List<Step> taken = steps.take();
             stop = taken.remove(STOP);
