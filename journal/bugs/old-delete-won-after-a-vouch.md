@@ -12,4 +12,4 @@ Our first plan was to copy the rebuild: begin the generation at once, and raise 
 
 **Cost.** A node that was silent at a vouch reads its index once when it returns. This needs level 7. After a mistaken vouch, a returning node that had deleted a key and written it anew still wins if only one partner answers.
 
-**Tests.** `LastCopyTest#norDoesItDeleteWhatTheVouchedDisksHaveKept` shows the bug, and `#aTrueVouchUndoesNeitherADeleteNorAWriteThatItsDiskHadMissed` guards against the first plan.
+**Tests.** `LastCopyTest#norDoesItDeleteWhatTheVouchedDisksHaveKept` failed with the fix switched off, and its second case is expected to fail for what remains. `#aTrueVouchUndoesNeitherADeleteNorAWriteThatItsDiskHadMissed` guards against the first plan.

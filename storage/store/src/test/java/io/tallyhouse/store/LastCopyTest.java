@@ -1,5 +1,7 @@
 package io.tallyhouse.store;
 
+import io.tallyhouse.model.KnownBug;
+import java.util.Optional;
 import static io.tallyhouse.store.StoreCluster.CLIENT;
 import static io.tallyhouse.store.StoreCluster.bytes;
 import static io.tallyhouse.store.StoreCluster.eventually;
@@ -279,8 +281,9 @@ class LastCopyTest extends ThreeNodeTest {
         assertThat(readOwnCopy("c", object)).isEqualTo(bytes(1, SMALL));
     }
 
-    @Test
-    void norDoesItDeleteWhatTheVouchedDisksHaveKept() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItDeleteWhatTheVouchedDisksHaveKept(boolean hadWrittenItAnew) throws IOException {
         StoredObject undeleted = cluster.put("a", "undeleted", bytes(2, SMALL));
         cluster.awaitRepaired();
         cluster.keepNobodyOut();
@@ -288,6 +291,9 @@ class LastCopyTest extends ThreeNodeTest {
         Path old = cluster.backUp("b");
         cluster.start("b");
         deleteAll("a", List.of(undeleted));
+        if (hadWrittenItAnew) {
+            cluster.put("a", "undeleted", bytes(3, SMALL));
+        }
         cluster.stop("a");
         cluster.powerOff("b");
         cluster.powerOff("c");
@@ -302,7 +308,11 @@ class LastCopyTest extends ThreeNodeTest {
         cluster.stop("c");
         cluster.start("a");
 
-        assertThat(cluster.via(CLIENT).stat("undeleted")).contains(undeleted);
+        Optional<StoredObject> found = cluster.via(CLIENT).stat("undeleted");
+        if (hadWrittenItAnew) {
+            KnownBug.stillFails("the kept write", () -> assertThat(found).as("the kept write").contains(undeleted));
+        }
+        assertThat(found).contains(undeleted);
         cluster.start("c");
         cluster.awaitRepaired();
         assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
