@@ -248,9 +248,8 @@ class MeteringTest {
             }
         }
 
-        new HomeBackups(cluster.groups).askForReview();
-        cluster.home.review().runIfWanted();
-
+        // This also settles a rebuilt child. The review's threads would race to, and those that wait run out of fake
+        // time.
         long left = cluster.splits.knownShards().stream()
                 .flatMap(family -> Stream.iterate(
                         cluster.tables.lifecycle().tables(family, Optional.empty()),
@@ -264,6 +263,13 @@ class MeteringTest {
                         .getTotals()
                         .getSizeBytes())
                 .sum();
+        HomeBackups homes = new HomeBackups(cluster.groups);
+        homes.askForReview();
+        for (int rounds = 0; !homes.isReviewed(); rounds++) {
+            assertThat(rounds).as("reviews that were put off").isLessThan(100);
+            cluster.home.review().runIfWanted();
+        }
+
         assertThat(cluster.invoice().getStoredBytes()).isEqualTo(left);
     }
 

@@ -134,8 +134,7 @@ final class Holder {
         jobs.repeat("partners", pause, partners::follow);
         jobs.repeat("enrol", RECOVERY_PAUSE, holdings::enrol);
         jobs.repeat("evict", pause, new Evictor(disk, coordinator, holdings, acceptor, movedRows)::evictAll);
-        onceCaughtUp("arrivals", arrivals::copyRows);
-        onceCaughtUp("review", arrivals::review);
+        keepArrivals();
         keepStanding(poller, coordinator.relay());
         keepDisk(refiller, sweeper);
         keepPacks(copies, coordinator, strained, settings);
@@ -146,6 +145,11 @@ final class Holder {
 
     private DiskThreads threads(String name, int count, Scheduling scheduling) {
         return resources.register(new DiskThreads(name, count, scheduling, disk.health()));
+    }
+
+    private void keepArrivals() {
+        onceCaughtUp("arrivals", arrivals::copyRows);
+        onceCaughtUp("review", arrivals::review);
     }
 
     private void keepDisk(Refiller refiller, TombstoneSweeper sweeper) {

@@ -20,6 +20,7 @@ import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Feed;
 import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Fingerprints;
+import io.tallyhouse.store.format.NextGeneration;
 import io.tallyhouse.store.format.Outcome;
 import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Read;
@@ -130,12 +131,13 @@ record Requests(
                 absences.waiveTheSilent();
                 yield CompletableFuture.completedFuture(DONE);
             }
-            case NEXT_GENERATION ->
-                new VouchedGeneration(disk, coordinator)
-                        .enter(request.getNextGeneration())
-                        .thenApply(_ -> DONE);
+            case NEXT_GENERATION -> enter(request.getNextGeneration());
             case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the store request");
         };
+    }
+
+    private CompletableFuture<Response> enter(NextGeneration next) {
+        return new VouchedGeneration(disk, coordinator).enter(next).thenApply(_ -> DONE);
     }
 
     private void requireHeld(List<String> keys, Request request) {

@@ -1,13 +1,12 @@
 package io.tallyhouse.store;
 
-import io.tallyhouse.model.KnownBug;
-import java.util.Optional;
 import static io.tallyhouse.store.StoreCluster.CLIENT;
 import static io.tallyhouse.store.StoreCluster.bytes;
 import static io.tallyhouse.store.StoreCluster.eventually;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Stoppage.Cause;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.DiskProbe;
@@ -29,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -310,7 +310,9 @@ class LastCopyTest extends ThreeNodeTest {
 
         Optional<StoredObject> found = cluster.via(CLIENT).stat("undeleted");
         if (hadWrittenItAnew) {
-            KnownBug.stillFails("the kept write", () -> assertThat(found).as("the kept write").contains(undeleted));
+            KnownBug.stillFails(
+                    "the kept write",
+                    () -> assertThat(found).as("the kept write").contains(undeleted));
         }
         assertThat(found).contains(undeleted);
         cluster.start("c");
