@@ -93,8 +93,10 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     delete:
       tags: [iceberg]
-      summary: Drop an empty namespace
+      summary: Drop a namespace
       parameters:
+        - {name: cascade, in: query, description: "Drop all that is in it too, or else nothing. Without this, it must be empty", schema: {type: boolean}}
+        - {name: unchanged-since, in: query, description: "TABLE-UUID:SNAPSHOT-ID,... A cascade gets 409 if one of these tables has a later snapshot", schema: {type: string}}
         - $ref: '#/components/parameters/Idempotency-Key'
       responses:
         '204': {description: Dropped}

@@ -73,7 +73,8 @@ class TallyhouseAdapter(SQLAdapter):
             )
         if any(getattr(self.config.args, option, None) for option in ("empty", "sample")):
             sql = offsets.consuming_nothing(sql)
-        return super().execute(sql, auto_begin, fetch, limit)
+        response, table = super().execute(sql, auto_begin, fetch, limit)
+        return response, table
 
     @available.parse_none
     def note_hooks_of(self, model: str | None) -> None:

@@ -15,6 +15,7 @@ import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.OpenApi;
+import io.tallyhouse.gateway.routes.UndropRoutes;
 import io.tallyhouse.gateway.writes.EventRoutes;
 import io.tallyhouse.gateway.writes.FileRoutes;
 import io.tallyhouse.iceberg.IcebergService;
@@ -50,6 +51,7 @@ class EveryRouteTest {
                     new UpgradeRoutes(new FixedMembership()),
                     new DigestRoutes((_, _) -> new ReplicaDigests.Range(1, Map.of(), Map.of(), Optional.empty())),
                     new BackupRoutes(step -> step),
+                    new UndropRoutes(backend, store),
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),
                     new IcebergRoutes(
                             backend,
