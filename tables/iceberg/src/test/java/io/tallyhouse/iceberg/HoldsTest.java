@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.iceberg.plan.PlanPage;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.RenderedObjects;
@@ -27,6 +28,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HoldsTest {
     private final MemoryLake lake = new MemoryLake();
     private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "3"));
+
+    @Test
+    void theHoldsOfAnEngineThatFollowsEveryCommitTakeFewRows() {
+        TableRef followed = lake.create(Map.of());
+        TableRef unread = lake.create(Map.of());
+        for (int id = 0; id < 100; id++) {
+            lake.append(unread, id);
+            lake.append(followed, id);
+            lake.node.loader().load(followed);
+        }
+
+        long rows = lake.memory.rowsOf(followed.id()) - lake.memory.rowsOf(unread.id());
+        KnownBug.stillFails(
+                "the rows of holds",
+                () -> assertThat(rows).as("the rows of holds").isLessThan(50));
+    }
 
     @Test
     void whatALoadShowedOutlastsCompactionExpiryAndDrop() {
