@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.tallyhouse.catalog.client.names.Names.Kind;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
@@ -81,6 +82,23 @@ class CascadesTest {
             outcomes.add(isProtected.get());
         }
         assertThat(outcomes).hasSize(2);
+    }
+
+    @Test
+    void anOutageOfOverAnHourLeavesNoCascadeHalfDone() {
+        TableId table = cluster.find("t").orElseThrow();
+        TableId innerTable =
+                cluster.names.find(cluster.tenant, Kind.TABLE, inner()).orElseThrow();
+        var _ = catchThrowable(() -> cluster.network.during(
+                () -> cluster.tables.lifecycle().naming(innerTable).name().isEmpty() ? Fault.CRASH : Fault.NONE,
+                this::cascade));
+        cluster.groups.advance(Duration.ofMinutes(61));
+        var _ = catchThrowable(() -> protect(table));
+
+        cluster.sweepAfter(Duration.ofSeconds(31));
+        cluster.sweepAfter(Duration.ofSeconds(31));
+
+        KnownBug.stillFails("but was: 1", () -> assertThat(contents()).isZero());
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
@@ -197,6 +198,27 @@ final class RestorePointsTest {
         table.collect();
 
         assertThat(points()).contains(good);
+    }
+
+    @Test
+    void anEnginesSmallEditsOfALargeFileDoNotPushOutALargeStatement() {
+        table.append(table.data("data/0").toBuilder().setRecordCount(1_000_000).build());
+        long good =
+                table.append(table.data(file).toBuilder().setRecordCount(5000).build());
+        deleteInSql(table, file);
+        for (int edit = 1; edit <= 115; edit++) {
+            FileEntry rewritten = table.data("data/" + edit).toBuilder()
+                    .setRecordCount(1_000_000)
+                    .build();
+            table.commitAfterReading(
+                    table.head().getSnapshotId(),
+                    EventsTable.draft(Operation.OVERWRITE, List.of(rewritten), "data/" + (edit - 1))
+                            .setAlias(Long.MAX_VALUE - edit));
+        }
+        IntStream.range(0, 1100).forEach(_ -> table.append());
+        table.collect();
+
+        KnownBug.stillFails("to contain", () -> assertThat(points()).contains(good));
     }
 
     private static void deleteInSql(EventsTable from, String path) {

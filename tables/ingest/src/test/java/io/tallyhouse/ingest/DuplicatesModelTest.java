@@ -2,6 +2,7 @@ package io.tallyhouse.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tallyhouse.maintenance.StockTable;
@@ -15,12 +16,13 @@ import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.events.Receipt;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -36,7 +38,7 @@ class DuplicatesModelTest {
     private record Landing(long id, long snapshotId, long minute) {}
 
     private final Warehouse warehouse = new Warehouse();
-    private final Map<Long, Set<Landing>> landings = new HashMap<>(Map.of(0L, Set.of()));
+    private final NavigableMap<Long, Set<Landing>> landings = new TreeMap<>(Map.of(0L, Set.of()));
     private final List<String> story = new ArrayList<>();
     private StockTable table =
             warehouse.createTable(Map.of(Deduplication.KEY, "id", Deduplication.WINDOW, "" + WINDOW_MINUTES * 60));
@@ -51,13 +53,14 @@ class DuplicatesModelTest {
     void anIdCountsWhileTheHeadBuildsOnALandingWithinItsWindow(long seed) {
         Random random = new Random(seed);
         for (int step = 0; step < STEPS; step++) {
-            switch (random.nextInt(12)) {
+            switch (random.nextInt(13)) {
                 case 0, 1 -> restore(random);
                 case 2 -> truncate(random, false);
                 case 3 -> truncate(random, true);
                 case 4 -> overwrite();
                 case 5 -> deleteOneFile(random);
                 case 6 -> pass(7 * random.nextInt(1, 4));
+                case 7 -> copy();
                 default -> post(random);
             }
         }
@@ -84,7 +87,7 @@ class DuplicatesModelTest {
     }
 
     private void restore(Random random) {
-        long target = Math.max(0, head() - random.nextInt(1, 8));
+        long target = Iterables.get(landings.descendingKeySet(), random.nextInt(1, 8), 0L);
         story.add("restore " + target);
         warehouse.catalog.commits().restore(table.ref, target, List.of());
         landed(landings.get(target));
@@ -130,6 +133,14 @@ class DuplicatesModelTest {
             table.remove(files.get(random.nextInt(files.size())));
             landed(before);
         }
+    }
+
+    private void copy() {
+        Set<Landing> before = now();
+        story.add("copy");
+        table = warehouse.copyOf(table);
+        landings.tailMap(1L).clear();
+        landed(before);
     }
 
     /** Steps of seven minutes never meet the very end of a window. */

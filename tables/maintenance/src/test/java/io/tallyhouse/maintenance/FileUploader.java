@@ -33,7 +33,7 @@ public final class FileUploader {
 
     private final Warehouse warehouse;
     private final StockTable table;
-    private int lastNumber;
+    int lastNumber;
 
     FileUploader(Warehouse warehouse, StockTable table) {
         this.warehouse = warehouse;

@@ -2,17 +2,24 @@ package io.tallyhouse.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.copy.DroppedTableCopy;
+import io.tallyhouse.catalog.client.names.Names;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.catalog.table.MemoryCatalog;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.Upkeep.Chore;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
@@ -69,6 +76,25 @@ public final class Warehouse {
                 Definitions.first(StockTable.EVENTS, PartitionSpec.unpartitioned(), SortOrder.unsorted(), Map.of());
         return new StockTable(
                 this, memory.createTable(TENANT, shard, definition).id());
+    }
+
+    /** As UNDROP copies it, except that no home shard names the copy. */
+    public StockTable copyOf(StockTable table) {
+        Names staging = Reflection.newProxy(Names.class, (_, _, arguments) -> {
+            Function<?, ?> definition = (Function<?, ?>) arguments[2];
+            return memory.createTable(TENANT, (DefinitionChange) definition.apply(null))
+                    .id();
+        });
+        long pin = catalog.pins()
+                .pin(table.ref, OptionalLong.empty(), Duration.ofMinutes(1))
+                .getNumber();
+        TenantAccount tenant = new TenantAccount(TENANT, "acme", SHARD);
+        StockTable copy = new StockTable(
+                this,
+                new DroppedTableCopy(catalog, staging, files, tenant, table.id, pin, TableName.getDefaultInstance())
+                        .run());
+        copy.writer.lastNumber = table.writer.lastNumber;
+        return copy;
     }
 
     /** Moves the clock, and runs nothing. */
