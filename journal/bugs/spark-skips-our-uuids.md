@@ -11,6 +11,7 @@ A posted file whose UUIDs have bounds or a dictionary is now rewritten, as one w
 
 **Cost.** SQL no longer skips row groups by ordered UUIDs. Nor does it skip the files that SQL or the Java client wrote, until compaction has measured them, since their footers prove no bounds. Those commits read the footer, as they did for random UUIDs. None of this was timed.
 
-**What has no fix.** A file that Spark writes has the fault itself, and must be readable unchanged from the moment of its commit. Refusing it would refuse every UUID that Spark writes. The same holds for its misses of NaN and -0.0, which come from its own footers and partitions.
+**What has no fix.** A file that Spark writes has the fault itself, and must be readable unchanged from the moment of its commit. Refusing it would refuse every UUID that Spark writes. The same holds for its miss of -0.0, which comes from its own partitions, and of NaN in a file whose footer's bounds leave it out.
+To our surprise it now finds the NaN in its own new files, since a commit no longer keeps [statistics that the footer does not prove](../design/proved-bounds.md).
 
 **Tests.** `MergedUuidsTest`, `SparkIT#andByARangeAmongUuidsThatRepeatAndShareASign` and `PostedFooterTest#andUuidsThatSparkWouldSkipByTheirBoundsOrTheirDictionary`.

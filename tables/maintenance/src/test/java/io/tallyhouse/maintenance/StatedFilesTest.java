@@ -10,6 +10,7 @@ import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.data.columns.KnownUploads;
 import io.tallyhouse.data.columns.Numbering;
 import io.tallyhouse.data.pruning.Filter;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Bounds;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.Commit;
@@ -175,6 +176,32 @@ class StatedFilesTest {
 
         assertThatThrownBy(() -> table.append(table.writer.inPartition(1 - bucket, file)))
                 .hasMessageContaining("'id' is not in the file's partition");
+    }
+
+    @Test
+    void evenBetweenTwoInTheRightOne() {
+        StockTable table = partitioned(spec -> spec.bucket("id", 2));
+        // The ids 1 and 4 are in the first bucket, and 3 is in the second.
+        FileEntry file = table.writer.data(List.of(table.row(1L, "eu"), table.row(3L, "eu"), table.row(4L, "eu")));
+
+        KnownBug.stillFails(
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> table.append(file)).hasMessageContaining("row 2"));
+        assertThat(matching(table, Expressions.equal("id", 3))).isEmpty();
+    }
+
+    @Test
+    void andFiltersFindOneThatAnEarlierReleaseLetIn() {
+        StockTable table = partitioned(spec -> spec.identity("id"));
+        table.appendUnproved(table.writer.inPartition(1L, table.writer.data(List.of(table.row(9L, "eu")))));
+        warehouse.advance(Duration.ofHours(1));
+        warehouse.maintain();
+
+        KnownBug.stillFails(
+                "the matching files",
+                () -> assertThat(matching(table, Expressions.equal("id", 9)))
+                        .as("the matching files")
+                        .hasSize(1));
     }
 
     @Test

@@ -15,7 +15,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The sums are those of the reader of 0.5.0, which built a tree, for the same sound and faulty bodies. */
+/**
+ * The sums are those of the reader of 0.5.0, which built a tree, for the same sound and faulty bodies. Only one thing has changed
+ * since: a receipt no longer spares an Avro or encrypted file its checks if it has statistics or a partition.
+ */
 class CommitJsonTest {
     private static final int BODIES = 1500;
 
@@ -27,7 +30,7 @@ class CommitJsonTest {
 
     @Test
     void bodiesGiveTheSameCommitsAndRefusalsAsEver() {
-        assertThat(sum(CommitJsonTest::outcome)).isEqualTo(-185444425792L);
+        assertThat(sum(CommitJsonTest::outcome)).isEqualTo(-205619906590L);
     }
 
     private static long outcome(FlatJson body) {

@@ -4,9 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Table;
 import io.tallyhouse.model.KnownBug;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -150,16 +166,50 @@ abstract class SparkNullsContract extends BatchEngineContract<Spark> {
     }
 
     @Test
-    void aSelectOfLargeValuesFindsNan() {
+    void aSelectOfLargeValuesFindsNan() throws IOException {
         engine.sql("CREATE TABLE only_nan AS SELECT 1 AS id, double('NaN') AS p");
 
         assertThat(engine.sql("SELECT id FROM only_nan WHERE p > 5 OR isnan(p)"))
                 .containsExactly("1");
+        assertThat(engine.sql("SELECT id FROM only_nan WHERE p > 5")).containsExactly("1");
+
+        engine.sql("CREATE TABLE some_nan (id int, p double)");
+        appendWithBoundsThatLeaveNanOut(lake.table("some_nan"));
         KnownBug.stillFails(
                 "the matching rows",
-                () -> assertThat(engine.sql("SELECT id FROM only_nan WHERE p > 5"))
+                () -> assertThat(engine.sql("SELECT id FROM some_nan WHERE p > 5"))
                         .as("the matching rows")
                         .containsExactly("1"));
+    }
+
+    /** As pyarrow writes them. */
+    private static void appendWithBoundsThatLeaveNanOut(Table table) throws IOException {
+        Record row = GenericRecord.create(table.schema());
+        DataFile written = table.write(List.of(row.copy("id", 1, "p", Double.NaN), row.copy("id", 2, "p", 1.0)))
+                .getFirst();
+        byte[] bytes = table.storage().read(written.location(), 0, (int) written.fileSizeInBytes());
+        int start = bytes.length - 8 - BytesUtils.readIntLittleEndian(bytes, bytes.length - 8);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, bytes.length));
+        ByteBuffer one = Conversions.toByteBuffer(Types.DoubleType.get(), 1.0);
+        footer.row_groups
+                .getFirst()
+                .columns
+                .getLast()
+                .meta_data
+                .setStatistics(
+                        new Statistics().setNull_count(0).setMin_value(one).setMax_value(one));
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        file.write(bytes, 0, start);
+        Util.writeFileMetaData(footer, file);
+        BytesUtils.writeIntLittleEndian(file, file.size() - start);
+        file.write(bytes, 0, 4);
+        String location = table.newDataLocation();
+        table.storage().put(location, file.toByteArray());
+        table.commit(Commit.append(List.of(DataFiles.builder(table.spec())
+                .withPath(location)
+                .withFileSizeInBytes(file.size())
+                .withRecordCount(2)
+                .build())));
     }
 
     @Test
