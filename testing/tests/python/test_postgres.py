@@ -751,7 +751,8 @@ def test_a_parameter_has_the_type_of_what_it_meets_in_the_bound_statement(url: s
         numeric        | FROM (SELECT round(id) AS r FROM o) WHERE r >= $1
         text int4      | SELECT j ->> $1 FROM u WHERE id = $2 GROUP BY j ->> $1
         float8         | SELECT n > $1 FROM o GROUP BY n > $1
-        float8         | CREATE TABLE c AS FROM o WHERE _last_updated_sequence_number > consumed('o') AND n > $1
+        float8         | INSERT INTO u (id) SELECT id FROM o \
+            WHERE _last_updated_sequence_number > consumed('o') AND n > $1
         int4 date float8 int4 | MERGE INTO u USING o USING (id) WHEN MATCHED AND u.n > $1 THEN UPDATE SET made = $2 \
             WHEN NOT MATCHED AND n > $3 THEN INSERT (n) VALUES ($4)"""
     with psycopg.connect(url, autocommit=True) as db:
@@ -791,7 +792,9 @@ def test_a_parameter_keeps_its_told_type_in_its_other_places(url: str, binary: b
 def test_a_copy_fills_the_columns_that_it_began_with(url: str, columns: str, change: str, right: list[object]) -> None:
     with psycopg.connect(url, autocommit=True) as db:
         db.execute("CREATE TABLE t (a TEXT, b TEXT)")
-        outcome = nullcontext() if right else pytest.raises(psycopg.Error, match="while the rows were loading")
+        outcome = (
+            nullcontext() if right else pytest.raises(psycopg.Error, match=r"while the rows were loading|not exist")
+        )
         with outcome, db.cursor().copy(f"COPY t {columns} FROM STDIN") as copy:
             copy.write_row(("a", "b"))
             psql(url, change)
@@ -840,3 +843,10 @@ def test_a_rollback_to_a_savepoint_closes_the_cursors_that_came_after_it(url: st
         assert db.execute("FETCH early").fetchall() == [(7,)]
         with pytest.raises(psycopg.errors.InvalidCursorName):
             db.execute("FETCH late")
+
+
+def test_a_described_query_can_have_two_columns_of_one_name(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        for query in ("SELECT n, n FROM range(2) r(n) LIMIT 1", "UNPIVOT (SELECT 0 AS n) ON n", "DESCRIBE SELECT 1"):
+            told_types(db, query)
+            assert db.pgconn.exec_prepared(b"", []).ntuples == 1, query

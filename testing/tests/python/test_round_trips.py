@@ -109,3 +109,12 @@ def test_copy_keeps_the_strings_of_an_object_for_a_map_of_json(tenant: Tenant) -
         with db.cursor().copy("COPY t FROM STDIN") as copy:
             copy.write('{"zip": "12345"}')
         assert db.execute("SELECT json_type(m['zip']) FROM t").fetchall() == [("VARCHAR",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB casts a nested JSON null to NULL")
+def test_copy_keeps_a_nested_json_null(tenant: Tenant) -> None:
+    with psycopg.connect(url_of(tenant), autocommit=True) as db:
+        db.execute("CREATE TABLE t (s STRUCT(j JSON))")
+        with db.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write('{"j": "null"}')
+        assert db.execute("SELECT s.j IS NULL FROM t").fetchall() == [(False,)]

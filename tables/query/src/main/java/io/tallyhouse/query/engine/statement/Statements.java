@@ -158,7 +158,8 @@ public final class Statements {
             return prefix + bound;
         }
         return prefix.isEmpty()
-                ? "FROM (%s) LIMIT 0".formatted(bound)
+                // As a subquery, it would get other names for columns that share one.
+                ? (isQuery(SqlTokens.of(text)) ? "(%s) LIMIT 0" : "FROM (%s) LIMIT 0").formatted(bound)
                 : "SELECT '' AS explain_key, '' AS explain_value LIMIT 0";
     }
 
