@@ -81,6 +81,20 @@ On full cores the lowered threads lose to the compilers, the collector and Rocks
 - We thought of dropping the low priority, since two safepoints waited 179 and 246 ms for a thread, presumably a starved one. Without it, bursts were twice as bad.
 - We did not lower the compilers. It gained nothing more, and a fresh node needs them.
 - Reads copy the rows that are not yet stored, under the applier's lock. That is at most about 96 rows. In 35 s of a profile, appliers waited 65 ms in all for that lock to store rows, and 14 ms at the longest, so we left it.
+- We expected a fourth place for long work to shorten the burst. In [one run](where-the-time-goes.md#after-pacing-uploads-and-raising-commits) long work got fewer cores with it, and 15% of the engines failed. Its host was slower, so that proves no harm, but we did not keep it.
+
+## Noisy neighbours
+
+    ./tallyhouse bench noisy --only table-flood,huge,crowd,retry-storm,connections,backfills --rate 700 --history-every 400 --seconds 10 --warm-up 40
+
+This is one run on 14 cores, with pacing, and while uploads were still lowered. No honest request was refused. A commit's p99 was 19 ms in the first quiet window and 11 in the last.
+It was 12 beside the storm of retries, 13 beside 10,000 connections, 15 beside the flood of tables, 18 beside backfills, 28 beside huge commits, 56 beside the crowd, and 37 beside all. **The bound of 1.2 times plus 1 ms is missed.**
+The crowd's 1,000 creates and drops a second raised the appliers from 0.25 to 0.94 cores and the transport from 0.15 to 0.85. Those threads do not know that the work is long, and the least width of long work admits that much.
+
+## A write's CPU
+
+It is unchanged. We charged each sample of a 35 s profile to the innermost method of our own. The largest were sends to peers with 3.9%, the log's sync with 3.0%, replies to clients with 2.3%, and RocksDB's `get` with 1.8%. All but the last are system calls.
+The optimizing compiler had 5.7%, and the event loops' own waits and reads 10%. Reaching 3.0 ms needs a quarter off, so it needs fewer wake-ups and syncs, and no local fix will do.
 
 ## The scheduler's lock
 

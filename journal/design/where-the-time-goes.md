@@ -272,6 +272,36 @@ Other programs' nodes got into this run's samples of threads. In a later run at 
 **Why the last were last.** They waited for cores. A tick's uploads came back as a wave of commits, and the burst filled the machine. The two longest safepoints spent all but 5 ms waiting for some thread to stop.
 Cores idle beside waiting threads partly because each node is confined to its own. [What we did about it](commits-first.md) has each step's times.
 
+## After pacing uploads and raising commits
+
+    tallyhouse bench mixed --steady --engines-together --rate 5000 --history-every 50 --stagger 8 --seconds 60
+
+These are single runs on 32 quiet cores, each on another host and with another seed, so they show where the time goes and not a gain. The last column also kept four places for long work in place of three, which we did not keep. Every answer was right, and no native write was refused while it was timed.
+
+| | 0.6.0 | [commits first](commits-first.md) | and four places | the limit |
+|---|---|---|---|---|
+| cores stolen | 0.02 | 0.01 | 0.09 | |
+| **single requests,** typical and slowest 1%, in ms | | | | |
+| commit | 5.7; 56 | 3.7; 59 | 8.2; 127 | 1 |
+| its p99 in the worst 10 s | 110 | 153 | 415 | 1 |
+| its p99 in most seconds before the burst; in it | | 7 to 11; 10 to 43 | 21 to 57; 17 to 112 | 1 |
+| whole write, p99 | 238 | 382 | 1,466 | 20 |
+| **engines finished:** half and 99%, in s | 11.5; 25.4 | 14.2; 27.5 | 19.6; 15% failed | 0.01 |
+| CPU for a native write: the nodes; the generator, in ms | 3.9; 0.73 | 4.0; 0.71 | 4.5; 0.75 | 1 |
+| **idle cores** in a tick's first 50 ms; between ticks | | 7.3; 12.0 | 5.4; 6.6 | 0 while work waits |
+| in the burst | 3.3 | 4.3 | 4.0 | 0 |
+| **cores in the burst,** and threads that waited for one | | | | |
+| the generator | 6.2 | 5.1; 4.8 | 4.2; 5.6 | |
+| HTTP loops | 3.1 | 3.3; 4.2 | 3.2; 5.6 | |
+| long work | 3.5 | 3.8; 5.2 | 2.9; 8.8 | |
+| RocksDB's compactions | 2.2 | 1.9; 0.5 | 2.9; 1.9 | |
+| leaders' appliers | 1.8 | 1.8; 1.9 | 1.7; 2.4 | |
+| the store's writer and relay | 1.8 in the whole run | 1.9; 1.9 | 2.0; 2.2 | |
+| the longest safepoint, in ms | | 42 | 82 | |
+
+**Why the last were last.** In the second column, the first three timed seconds had p99s of 64, 221 and 141 ms, and no later second had over 43. No safepoint was that long, and we did not find the cause.
+In the burst about twenty threads wait for a core while four cores idle. Each node is confined to twelve cores, and the kernel often wakes a thread on a busy one.
+
 ## What stands in the way
 
 - **The profile is flat, and the rewritten fronts are a seventh of it.** The store, RocksDB, applying and Raft take 2.4 cores of a server, and the kernel has a third of all CPU. One log for the store and Raft has not been built, and [a commit still passes eight wake-ups](after-the-tick.md).
