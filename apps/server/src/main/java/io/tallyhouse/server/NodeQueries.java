@@ -94,7 +94,7 @@ final class NodeQueries implements AutoCloseable {
             queries.startWorker(
                     id,
                     engine,
-                    new LocalSubmitters(self, security),
+                    new LocalSubmitters(self, security, ownRoutes::spentQuota),
                     () -> cluster.map().node(id).filter(ClusterNode::isActive).isPresent()
                             && directory.toFile().getUsableSpace() >= fullBelowBytes,
                     disk,

@@ -4,17 +4,23 @@ import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.catalog.client.home.HomeShards;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
 import io.tallyhouse.catalog.client.tenants.OperatorLimits;
 import io.tallyhouse.catalog.machine.home.HomeKeys;
 import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.catalog.protocol.home.HomeQuery;
 import io.tallyhouse.catalog.protocol.home.LimitChange;
 import io.tallyhouse.catalog.protocol.home.TenantLimits;
+import io.tallyhouse.catalog.protocol.queries.Lifetimes;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.Room;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +33,27 @@ class OperatorLimitsTest {
             .findFirst()
             .orElseThrow();
     private final HomeShards shards = new HomeShards(cluster.groups, Duration.ofHours(1), new Random(1));
+
+    @Test
+    void waitingQueriesLeaveAPoolWithTheirTenant() {
+        QueryLedger ledger = new QueryLedger(cluster.groups, tenant.homeShard());
+        String id = UUID.randomUUID().toString();
+        ledger.submit(QueryCommand.Submit.newBuilder()
+                .setId(QueryId.newBuilder().setTenant(tenant.id()).setUuid(id))
+                .setKey(RequestKey.newBuilder().setKey(id))
+                .setLifetimes(Lifetimes.newBuilder().setRunMs(60_000))
+                .setPool("dead")
+                .setMaxOpen(1));
+
+        limits.change(tenant.name(), TenantLimits.newBuilder().setPool("").build(), NO_KEY);
+
+        assertThat(ledger.beat(QueryCommand.Beat.newBuilder()
+                                .setRoom(Room.FOR_ANYONE)
+                                .setLeaseMs(1000))
+                        .getRecordsList())
+                .extracting(taken -> taken.getQuery().getId().getUuid())
+                .containsExactly(id);
+    }
 
     @Test
     void whatAnEarlierReleaseSetMovesToTheHomeShardByItself() {

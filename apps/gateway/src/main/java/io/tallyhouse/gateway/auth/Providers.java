@@ -51,7 +51,6 @@ public final class Providers {
     private static final int MAX_REPLY_BYTES = 256 << 10;
 
     private static final Pattern JWT = Pattern.compile("[\\w-]+\\.[\\w-]+\\.[\\w-]*");
-    private static final Pattern PERSON = Pattern.compile("\\P{Cc}{1,190}");
 
     /** None that rests on a shared secret, for which a public key could be passed off. */
     private static final Set<JWSAlgorithm> ALGORITHMS =
@@ -96,8 +95,12 @@ public final class Providers {
             return Optional.empty();
         }
         DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-        processor.setJWSTypeVerifier(
-                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(
+                JOSEObjectType.JWT,
+                new JOSEObjectType("application/jwt"),
+                new JOSEObjectType("at+jwt"),
+                new JOSEObjectType("application/at+jwt"),
+                null));
         ProviderKeys source = requireNonNull(keys.get(trust.getIssuer()));
         processor.setJWSKeySelector(new JWSVerificationKeySelector<>(ALGORITHMS, source));
         processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
@@ -106,16 +109,15 @@ public final class Providers {
                 Set.of("sub", "exp")));
         try {
             JWTClaimsSet claims = process(processor, source, token);
-            // Anyone may be able to give their account an address that they do not own.
-            boolean hasEmail =
-                    Boolean.TRUE.equals(claims.getClaim("email_verified")) && claims.getStringClaim("email") != null;
-            String name = hasEmail ? claims.getStringClaim("email") : claims.getSubject();
+            // The library counts a claim whose value is null as present.
+            if (claims.getExpirationTime() == null) {
+                return Optional.empty();
+            }
+            Instant until = claims.getExpirationTime().toInstant();
             List<String> groups = Objects.requireNonNullElse(claims.getStringListClaim("groups"), List.of());
-            return Optional.of(new Verified(
-                            new Trusts.Person(name, new HashSet<>(groups)),
-                            claims.getExpirationTime().toInstant()))
-                    .filter(found -> found.until().isAfter(clock.instant())
-                            && PERSON.matcher(name).matches());
+            return PersonNames.of(claims)
+                    .filter(_ -> until.isAfter(clock.instant()))
+                    .map(name -> new Verified(new Trusts.Person(name, new HashSet<>(groups)), until));
         } catch (KeySourceException unreachable) {
             throw unavailable(trust.getIssuer());
         } catch (ParseException | BadJOSEException | JOSEException invalid) {

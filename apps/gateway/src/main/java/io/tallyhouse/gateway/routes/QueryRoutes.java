@@ -131,7 +131,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         return backend.admission().accounts().pool(tenant.id());
     }
 
-    private long spentQuota(TenantAccount tenant) {
+    /** The quota of CPU seconds if the tenant has reached it, and otherwise zero. */
+    public long spentQuota(TenantAccount tenant) {
         return backend.admission()
                 .reached(tenant.id(), Limit.CPU_SECONDS_PER_DAY, backend.clock().millis());
     }

@@ -74,6 +74,9 @@ public enum Change {
     STAGED_COLUMN_IDS(Level.SEVEN, "naming the columns of a COPY by their ids"),
     BOUNDED_RENUMBERING(Level.SEVEN, "giving the rows that an engine compacts the highest of their numbers"),
     METERED_WHEN_NAMED(Level.SEVEN, "metering a staged table only once it has a name"),
+    LASTING_FIRST_TERMS(Level.SEVEN, "keeping the rights and expiry of a credential whose secret the operator sets"),
+    TRUSTS_BEGIN_ANEW(Level.SEVEN, "ending the pins of a trust's people when it is set again"),
+    QUERIES_FOLLOW_POOLS(Level.SEVEN, "moving a tenant's waiting queries when its pool is set"),
     ;
 
     private final Level level;

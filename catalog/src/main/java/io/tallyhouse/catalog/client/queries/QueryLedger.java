@@ -92,6 +92,16 @@ public record QueryLedger(Groups groups, int shard) {
                 .setDirectReads(QueryCommand.DirectReads.newBuilder().addAllRecords(reads)));
     }
 
+    /** Below the level, waiting queries follow only the tenant's next submission. */
+    public void moveToPool(int tenant, String pool) {
+        if (groups.has(Change.QUERIES_FOLLOW_POOLS)) {
+            propose(QueryCommand.newBuilder()
+                    .setMoveToPool(QueryCommand.MoveToPool.newBuilder()
+                            .setTenant(tenant)
+                            .setPool(pool)));
+        }
+    }
+
     public List<QueryRecord> claimTidying(Duration lease) {
         return propose(QueryCommand.newBuilder().setClaimTidying(lease.toMillis()))
                 .getRecordsList();

@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.client.tenants;
 import com.google.common.collect.Maps;
 import io.tallyhouse.catalog.client.home.HomeShards;
 import io.tallyhouse.catalog.client.names.NameChanges;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
 import io.tallyhouse.catalog.protocol.Page;
 import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.catalog.protocol.TenantRefusals;
@@ -78,6 +79,11 @@ public final class OperatorLimits {
                         tenant.homeShard(), keyed.setTenant(tenant.id()).setSetLimits(changes))
                 .getLimits(0);
         inForce.spread(limits);
+        if (changes.hasPool()) {
+            // The answer to a resend may be out of date, so the pool is read again.
+            Tenants.finishing(() ->
+                    new QueryLedger(shards.groups(), tenant.homeShard()).moveToPool(tenant.id(), of(name).getPool()));
+        }
         return limits;
     }
 

@@ -324,7 +324,7 @@ public final class Tenants {
                         () -> Failure.CONFLICT.because("the secret that this request set has since been replaced"));
     }
 
-    private static void finishing(Runnable rest) {
+    static void finishing(Runnable rest) {
         finishingWith(() -> {
             rest.run();
             return true;

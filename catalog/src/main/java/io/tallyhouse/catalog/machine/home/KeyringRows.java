@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.machine.home;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.machine.rows.ShardLevel;
 import io.tallyhouse.catalog.protocol.AuditEntries;
 import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.catalog.protocol.CommandRules;
@@ -19,6 +20,7 @@ import io.tallyhouse.catalog.protocol.home.Suspension;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
@@ -54,7 +56,13 @@ public final class KeyringRows {
                 .setName(Client.FIRST)
                 .setRole(TenantRole.ADMIN.key());
         find(keyring, Client.FIRST).ifPresent(index -> {
-            made.setFirstSerial(keyring.getCredentials(index).getFirstSerial());
+            CredentialRow before = keyring.getCredentials(index);
+            made.setFirstSerial(before.getFirstSerial());
+            if (ShardLevel.of(rows).has(Change.LASTING_FIRST_TERMS)) {
+                made.setRole(before.getRole())
+                        .addAllGrants(before.getGrantsList())
+                        .setExpiresAtMs(before.getExpiresAtMs());
+            }
             keyring.removeCredentials(index);
         });
         keyring.addCredentials(made);
@@ -71,11 +79,11 @@ public final class KeyringRows {
                 && namesake.isPresent()
                 && keyring.getCredentials(namesake.getAsInt()).hasTrust()) {
             CredentialRow replaced = keyring.getCredentials(namesake.getAsInt());
-            // Another provider's people are others, even if their names are the same.
-            firstSerial =
-                    replaced.getTrust().getIssuer().equals(change.getTrust().getIssuer())
-                            ? replaced.getFirstSerial()
-                            : 0;
+            // Pins and queries belong to a first serial.
+            if (!ShardLevel.of(rows).has(Change.TRUSTS_BEGIN_ANEW)
+                    && replaced.getTrust().getIssuer().equals(change.getTrust().getIssuer())) {
+                firstSerial = replaced.getFirstSerial();
+            }
             keyring.removeCredentials(namesake.getAsInt());
         } else if (namesake.isPresent()) {
             throw Failure.ALREADY_EXISTS.because("the credential " + change.getName() + " already exists");

@@ -54,6 +54,10 @@ record QueryEdits(WritableRows rows, LogPosition now) {
         rows.delete(Kind.JOB.of(id));
     }
 
+    void moveToPool(int tenant, String pool) {
+        adjustShare(tenant, 0, 0, Optional.of(pool));
+    }
+
     private void replace(QueryId id, Optional<Query> after) {
         Optional<Query> before = read().find(id);
         before.ifPresent(query -> QueryKeys.indexesOf(query).forEach(rows::delete));

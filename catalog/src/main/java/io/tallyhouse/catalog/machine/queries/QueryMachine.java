@@ -70,6 +70,10 @@ public final class QueryMachine implements StateMachine {
                 reply.setSubject(read.forUser(ended)).setBacklog(read.waiting(ended.getPool()));
             }
             case DIRECT_READS -> Submissions.record(command.getDirectReads(), edits);
+            case MOVE_TO_POOL ->
+                edits.moveToPool(
+                        command.getMoveToPool().getTenant(),
+                        command.getMoveToPool().getPool());
             case PACK -> reply.setMore(QueryMigration.pack(edits));
             case ADOPT -> QueryMigration.adopt(command.getAdopt(), edits);
             case DROP_PACKED -> QueryMigration.dropPacked(command.getDropPacked(), edits.rows());

@@ -2,10 +2,15 @@ package io.tallyhouse.query.flight;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Failure;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -13,6 +18,8 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -23,6 +30,12 @@ import javax.crypto.spec.SecretKeySpec;
  */
 public final class SignInTokens {
     private static final String PREFIX = "sealed1.";
+    /** A provider's token is in base 64 three times over by now. Packed, the longest fits gRPC's 8 KiB of headers. */
+    private static final String PACKED_PREFIX = "sealed2.";
+
+    /** Shorter sign-ins fit as they are, in the form that nodes of earlier releases can open. */
+    private static final int MAX_UNPACKED_CHARS = 5_000;
+
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BITS = 128;
 
@@ -38,16 +51,20 @@ public final class SignInTokens {
     }
 
     static boolean isOne(String bearer) {
-        return bearer.startsWith(PREFIX);
+        return bearer.startsWith(PREFIX) || bearer.startsWith(PACKED_PREFIX);
     }
 
     String seal(String signIn) {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
-        byte[] plain = Bytes.concat(Longs.toByteArray(clock.millis() + life.toMillis()), signIn.getBytes(UTF_8));
+        boolean packs =
+                signIn.length() > MAX_UNPACKED_CHARS && BaseEncoding.base64().canDecode(signIn);
+        byte[] plain = Bytes.concat(
+                Longs.toByteArray(clock.millis() + life.toMillis()), packs ? pack(signIn) : signIn.getBytes(UTF_8));
         try {
             byte[] sealed = cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(plain);
-            return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(Bytes.concat(nonce, sealed));
+            return (packs ? PACKED_PREFIX : PREFIX)
+                    + Base64.getUrlEncoder().withoutPadding().encodeToString(Bytes.concat(nonce, sealed));
         } catch (GeneralSecurityException impossible) {
             throw new IllegalStateException("the JDK cannot encrypt with AES", impossible);
         }
@@ -65,7 +82,27 @@ public final class SignInTokens {
         if (plain.getLong() <= clock.millis()) {
             throw Failure.UNAUTHENTICATED.because("the sign-in has expired; connect again");
         }
-        return UTF_8.decode(plain).toString();
+        return token.startsWith(PACKED_PREFIX)
+                ? unpack(plain)
+                : UTF_8.decode(plain).toString();
+    }
+
+    private static byte[] pack(String base64) {
+        try (InputStream packed = new DeflaterInputStream(
+                new ByteArrayInputStream(BaseEncoding.base64().decode(base64)))) {
+            return packed.readAllBytes();
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+    }
+
+    private static String unpack(ByteBuffer packed) {
+        try (InputStream plain = new InflaterInputStream(
+                new ByteArrayInputStream(packed.array(), packed.position(), packed.remaining()))) {
+            return BaseEncoding.base64().encode(plain.readAllBytes());
+        } catch (IOException relabelled) {
+            throw Failure.UNAUTHENTICATED.because("the bearer token is not one of this cluster's", relabelled);
+        }
     }
 
     private Cipher cipher(int mode, byte[] nonce) throws GeneralSecurityException {

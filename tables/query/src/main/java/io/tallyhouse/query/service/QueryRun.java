@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Timer;
 import io.tallyhouse.catalog.protocol.KeyLifetimes;
+import io.tallyhouse.catalog.protocol.Metered;
 import io.tallyhouse.catalog.protocol.QueryStates;
 import io.tallyhouse.catalog.protocol.QuerySubmitters;
 import io.tallyhouse.catalog.protocol.queries.Backlog;
@@ -55,6 +56,9 @@ final class QueryRun {
     private static final Duration COUNT_PATIENCE = Duration.ofMinutes(1);
 
     private static final Duration CHEAP_WORK = Duration.ofSeconds(5);
+
+    /** The check of the quota at a query's submission holds for this long. */
+    private static final Duration FRESH_QUOTA = Duration.ofSeconds(20);
 
     private static final int MAX_MESSAGE_CHARS = 4000;
 
@@ -168,9 +172,10 @@ final class QueryRun {
             }
             QueryCommand.End.Builder end = reached.get().setId(query.getId()).setAttempt(query.getAttempt());
             end.setOnlyReads(end.hasProblem() && onlyReads()).setCpuMs(cost.cpuMs());
-            cost.finished(end.getResult());
             persist(() -> {
                 QueryReply reply = workshop.ledgerOf(query).end(end);
+                // Only now is it sure that no other worker has run the query again.
+                cost.finished(end.getResult());
                 backlogAtEnd = reply.getBacklog();
                 workshop.waiters().changed(reply.getSubject());
             });
@@ -254,6 +259,7 @@ final class QueryRun {
 
     private Result tryOnce() throws InterruptedException {
         resending = committing;
+        requireQuota();
         // A query on trial may be handed back, which would fail it if it had been read.
         PageWriter pages = workshop.results()
                 .writer(
@@ -278,6 +284,22 @@ final class QueryRun {
             // On a thread of its own, since this one may have been interrupted, and the store may be what failed.
             Thread.startVirtualThread(() -> pages.storedRun().ifPresent(this::erase));
             throw failure;
+        }
+    }
+
+    /** A query that has begun may go on, but one that has only waited counts as new. */
+    private void requireQuota() {
+        if (query.getAttempt() > 1
+                || committing
+                || job.getDescribeOnly()
+                || workshop.clock().millis() - query.getSubmittedAtMs() < FRESH_QUOTA.toMillis()) {
+            return;
+        }
+        long quota =
+                workshop.submitters().spentQuota(QuerySubmitters.clientOf(query).tenant());
+        if (quota > 0 && !Statements.servesRemoving(job.getSql())) {
+            throw Failure.FORBIDDEN.because("this tenant spent its limit '%s' of %d while the query waited"
+                    .formatted(Metered.CPU_SECONDS_PER_DAY, quota));
         }
     }
 

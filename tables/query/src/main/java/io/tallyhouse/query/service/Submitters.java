@@ -2,6 +2,7 @@ package io.tallyhouse.query.service;
 
 import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.catalog.protocol.QuerySubmitters;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.catalog.protocol.queries.Query;
 import io.tallyhouse.client.Tenant;
 
@@ -15,4 +16,7 @@ public interface Submitters {
 
     /** Fails once the credential is revoked, or its tenant suspended or deleted. It may block. */
     void confirm(Query query);
+
+    /** The tenant's daily quota of CPU seconds if it is spent, and otherwise zero. */
+    long spentQuota(TenantAccount tenant);
 }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SignInTokensTest {
@@ -37,6 +38,20 @@ class SignInTokensTest {
             assertThatThrownBy(() -> node(SECRET, Duration.ZERO).open(cut)).isInstanceOf(RequestException.class);
             assertThatThrownBy(() -> node(SECRET, Duration.ZERO).open(changed)).isInstanceOf(RequestException.class);
         }
+    }
+
+    @Test
+    void theLongestTokenOfAProviderLeavesRoomInEightKibOfHeaders() {
+        byte[] noise = new byte[(7 << 10) * 3 / 4];
+        new Random(1).nextBytes(noise);
+        String basic = Base64.getEncoder()
+                .encodeToString(("th-1-1-sso:" + Base64.getUrlEncoder().encodeToString(noise)).getBytes(ISO_8859_1));
+
+        String sealed = node(SECRET, Duration.ZERO).seal(basic);
+
+        assertThat(sealed.length()).isLessThan(7_500);
+        assertThat(SignInTokens.isOne(sealed)).isTrue();
+        assertThat(node(SECRET, Duration.ZERO).open(sealed)).isEqualTo(basic);
     }
 
     private static SignInTokens node(ClusterSecret secret, Duration later) {

@@ -9,6 +9,7 @@ import io.tallyhouse.catalog.protocol.queries.QueryCommand;
 import io.tallyhouse.catalog.protocol.queries.QueryId;
 import io.tallyhouse.catalog.protocol.queries.Room;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.query.engine.Attempt;
 import io.tallyhouse.query.engine.StatementOutcome;
 import java.io.ByteArrayInputStream;
@@ -191,6 +192,46 @@ class FailedAttemptsTest extends ScriptedWorkers {
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
+    }
+
+    @Test
+    void bytesAreChargedOnlyForAnEndThatTheLedgerTakes() {
+        QueryId lost = submit();
+        startWorker(_ -> {
+            ledger.cancel(lost);
+            return new StatementOutcome(false, 1, 1, 500);
+        });
+        await().until(() ->
+                metrics.find("tallyhouse.queries").tag("outcome", "lost").timer() != null);
+
+        assertThat(metered.get().getBytesRead()).isZero();
+    }
+
+    @Test
+    void aQueryThatWaitedWhileTheQuotaWasSpentStartsOnlyIfItDeletes() {
+        QueryId read = submit("SELECT * FROM t", "read", 2);
+        QueryId deletion = submit("DELETE FROM t", "deletion", 2);
+        groups.advance(Duration.ofMinutes(1));
+        spentQuota.set(2);
+
+        startWorker(_ -> ONE_ROW_CHANGED);
+
+        assertThat(ended(read).getProblem().getFailure()).isEqualTo("FORBIDDEN");
+        assertThat(ended(deletion).getResult().getRowsChanged()).isOne();
+    }
+
+    @Test
+    void aSpentQuotaStopsADeleteThatOnlyComputes() {
+        QueryId id = submit("DELETE FROM t WHERE id = (SELECT error(sum(range)::text) FROM range(10000000000))");
+        groups.advance(Duration.ofMinutes(1));
+        spentQuota.set(2);
+
+        startWorker(_ -> ONE_ROW_CHANGED);
+
+        Query ended = ended(id);
+        KnownBug.stillFails(
+                "it was run",
+                () -> assertThat(ended.hasProblem()).as("it was run").isTrue());
     }
 
     @Test

@@ -56,6 +56,8 @@ abstract class ScriptedWorkers {
     final List<ByteString> released = new CopyOnWriteArrayList<>();
 
     final AtomicReference<Amounts> metered = new AtomicReference<>(Amounts.getDefaultInstance());
+    final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+    final AtomicLong spentQuota = new AtomicLong();
     final AtomicLong diskNanos = new AtomicLong();
     final DiskHealth disk = new DiskHealth(diskNanos::get);
 
@@ -156,8 +158,12 @@ abstract class ScriptedWorkers {
 
             @Override
             public void confirm(Query query) {}
+
+            @Override
+            public long spentQuota(io.tallyhouse.catalog.protocol.TenantAccount tenant) {
+                return spentQuota.get();
+            }
         };
-        node.startWorker(
-                node.equals(queries) ? "node" : "other", engine, anyone, () -> true, disk, new SimpleMeterRegistry());
+        node.startWorker(node.equals(queries) ? "node" : "other", engine, anyone, () -> true, disk, metrics);
     }
 }

@@ -165,6 +165,61 @@ class PeopleIT {
     }
 
     @Test
+    void settingATrustAgainEndsItsPeoplesPins() throws JOSEException {
+        String ada = PROVIDER.token(PROVIDER.claims("ada", owner.name(), "analysts"));
+        RoutePath pin = pin(CLUSTER.client().signIn(trust(owner), ada), OPEN);
+
+        Tenant again = CLUSTER.client().signIn(trust(owner), ada);
+
+        assertThatThrownBy(() -> again.rest().get(pin.to("files"))).hasMessageContaining("only its own pins");
+    }
+
+    @Test
+    void aSubjectCannotPassForAnotherPersonsAddress() throws JOSEException {
+        String clientId = trust(owner);
+        JWTClaimsSet.Builder ada = PROVIDER.claims("17", owner.name(), "analysts")
+                .claim("email", "ada@example.com")
+                .claim("email_verified", true);
+        RoutePath pin = pin(CLUSTER.client().signIn(clientId, PROVIDER.token(ada)), OPEN);
+
+        Tenant other = CLUSTER.client()
+                .signIn(clientId, PROVIDER.token(PROVIDER.claims("ada@example.com", owner.name(), "analysts")));
+
+        assertThatThrownBy(() -> other.rest().get(pin.to("files"))).hasMessageContaining("only its own pins");
+    }
+
+    @Test
+    void theOperatorsNewSecretKeepsTheRightsAndExpiryOfTheFirstCredential() {
+        long endMs = Instant.parse("2999-01-01T00:00:00Z").toEpochMilli();
+        owner.access().alter("default", new Access.Terms("read", List.of("read:app.open"), null, endMs));
+
+        Tenant renewed = CLUSTER.client().tenant(CLUSTER.admin().replaceSecret(owner.name()));
+
+        assertThat(renewed.tables(Clicks.NAMESPACE)).containsExactly(OPEN);
+        assertThatThrownBy(() -> renewed.table(OPEN).append(Clicks.rows(8)))
+                .hasMessageContaining("needs the role write");
+        assertThat(CLUSTER.admin().access(owner.name()).credentials())
+                .extracting(Access.Credential::expiresAtMs)
+                .containsExactly(endMs);
+    }
+
+    @Test
+    void unusualTokensAreJudgedAsTheStandardsSay() throws JOSEException {
+        String clientId = trust(owner);
+        JWTClaimsSet.Builder longest = PROVIDER.claims("a".repeat(255), owner.name(), "team");
+
+        assertThat(CLUSTER.client()
+                        .signIn(clientId, PROVIDER.typedToken("application/at+jwt", longest))
+                        .tables(Clicks.NAMESPACE))
+                .hasSize(2);
+        for (String claim : List.of("sub", "exp")) {
+            String token = PROVIDER.typedToken(
+                    "JWT", PROVIDER.claims("ada", owner.name(), "team").claim(claim, null));
+            assertRefused(() -> CLUSTER.client().signIn(clientId, token));
+        }
+    }
+
+    @Test
     void thePostgresPortSaysThatATokenIsTooLong() {
         assertThatThrownBy(() -> postgres(trust(owner), "a.b." + "c".repeat(12_000)))
                 .hasMessageContaining("too long");
