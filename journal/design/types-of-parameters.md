@@ -18,7 +18,7 @@ but such a driver then refuses a number. So a type must be right, or else be tex
 4. A parameter has the type of its first place. If another place disagrees, it is text.
 
 **What failed.** `day < $1 + INTERVAL '7 days'` binds neither with a string nor with NULL. If the first plan fails, each compared value that is computed from a mark becomes NULL as a whole, and so does a mark that is a function's argument, such as the unit of `date_trunc`.
-We do not put NULL anywhere else, since a subquery's column that is a bare NULL is an integer, and would pass that type on.
+We do not put NULL anywhere else, since a subquery's column that is a bare NULL is an integer, and would pass that type on. A last try makes a text of any other arithmetic with a mark, as in `max(day) - $1`.
 
 A tester (a model) found two more gaps. An expression that `GROUP BY` repeats does not bind with a mark for each place, so we then try one for each parameter.
 And `extract(hour ...)` is an integer here but not in PostgreSQL, so a driver cut 10.5 to 10. In a plan with such a function, a parameter beside an integer is told `numeric`, unless it is only tested for equality with a plain value.

@@ -751,6 +751,7 @@ def test_a_parameter_has_the_type_of_what_it_meets_in_the_bound_statement(url: s
         numeric        | FROM (SELECT round(id) AS r FROM o) WHERE r >= $1
         text int4      | SELECT j ->> $1 FROM u WHERE id = $2 GROUP BY j ->> $1
         float8         | SELECT n > $1 FROM o GROUP BY n > $1
+        date           | SELECT count(*) FILTER (made >= $1), max(made) - $1 FROM u
         float8         | INSERT INTO u (id) SELECT id FROM o \
             WHERE _last_updated_sequence_number > consumed('o') AND n > $1
         int4 date float8 int4 | MERGE INTO u USING o USING (id) WHEN MATCHED AND u.n > $1 THEN UPDATE SET made = $2 \

@@ -26,7 +26,8 @@ public final class DescribeParameters {
     static String answer(StatementContext session, SqlTokens tokens) {
         String query = ConsumedCalls.replaced(ParameterMarks.withElementsForLists(tokens.text()), _ -> 0L);
         Multimap<String, Integer> places = plan(session, query)
-                .or(() -> plan(session, withoutComputedOperands(session, query)))
+                .or(() -> plan(session, withoutComputedOperands(session, query, false)))
+                .or(() -> plan(session, withoutComputedOperands(session, query, true)))
                 .map(ParameterMarks::typesIn)
                 .orElseGet(HashMultimap::create);
         List<String> columns = new ArrayList<>(List.of("NULL::VARCHAR AS \" \""));
@@ -42,8 +43,8 @@ public final class DescribeParameters {
         return session.scans().planAsBound(session.bind(query));
     }
 
-    private static String withoutComputedOperands(StatementContext session, String query) {
+    private static String withoutComputedOperands(StatementContext session, String query, boolean withoutArithmetic) {
         return ParameterMarks.withoutComputedOperands(
-                query, References.parseTree(query, session.sandbox().run(References.treeOf(query))));
+                query, References.parseTree(query, session.sandbox().run(References.treeOf(query))), withoutArithmetic);
     }
 }

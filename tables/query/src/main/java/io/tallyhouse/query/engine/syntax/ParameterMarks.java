@@ -55,8 +55,10 @@ public final class ParameterMarks {
     /**
      * The query with NULL for the marks that may keep it from binding: a function's argument, such as the unit of {@code date_trunc},
      * and the whole of a compared value such as {@code $1 + INTERVAL 1 DAY}. Elsewhere NULL could make a subquery's column an integer.
+     *
+     * @param withoutArithmetic whether any other sum or product of a mark becomes a text, which passes no type on
      */
-    public static String withoutComputedOperands(String query, JsonNode tree) {
+    public static String withoutComputedOperands(String query, JsonNode tree, boolean withoutArithmetic) {
         Respelling text = new Respelling(SqlTokens.of(query));
         for (JsonNode node : NODES.depthFirstPostOrder(tree)) {
             if (SyntaxTree.type(node).matches("COMPARE_.*|OPERATOR_IS_NULL")) {
@@ -64,6 +66,10 @@ public final class ParameterMarks {
                         .filter(operand -> operand.has("is_operator")
                                 && SyntaxTree.strings(operand).anyMatch(MARK.asMatchPredicate()))
                         .forEach(operand -> text.replace(operand, "NULL"));
+            } else if (withoutArithmetic
+                    && SyntaxTree.function(node).matches("[-+*/%]+")
+                    && SyntaxTree.strings(node).anyMatch(MARK.asMatchPredicate())) {
+                text.replace(node, "NULL::VARCHAR");
             } else if (!node.has("is_operator")
                     && !PASSES_ON.matcher(SyntaxTree.function(node)).matches()) {
                 SyntaxTree.arguments(node).stream()
