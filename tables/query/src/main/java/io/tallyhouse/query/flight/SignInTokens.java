@@ -97,8 +97,9 @@ public final class SignInTokens {
     }
 
     private static String unpack(ByteBuffer packed) {
-        try (InputStream plain = new InflaterInputStream(
-                new ByteArrayInputStream(packed.array(), packed.position(), packed.remaining()))) {
+        byte[] bytes = new byte[packed.remaining()];
+        packed.get(bytes);
+        try (InputStream plain = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
             return BaseEncoding.base64().encode(plain.readAllBytes());
         } catch (IOException relabelled) {
             throw Failure.UNAUTHENTICATED.because("the bearer token is not one of this cluster's", relabelled);
