@@ -39,27 +39,31 @@ final class LostShards {
                         > root.keeper().topology().groups().size());
         if (!strays.isEmpty() || remembered.isPresent()) {
             // This node's copy of the map is only a hint, so this asks the root group even if it changes nothing.
-            root.change(
-                    now -> remembered.map(earlier -> withNeededOf(earlier, now)).orElse(now));
+            root.change(now -> remembered
+                    .map(earlier -> withNeededOf(earlier, now, parentCountsOn))
+                    .orElse(now));
             reconciler.abandon(strays, losses);
         }
         settledLosses = losses;
     }
 
     /** Numbers have no gaps, so a shard comes back only right after the last. */
-    private Topology withNeededOf(Topology earlier, Topology now) {
+    static Topology withNeededOf(Topology earlier, Topology now, Predicate<ShardSplit> parentCountsOn) {
         int next = now.groups().size();
         return earlier.splits()
                 .originOf(next)
                 .filter(_ -> earlier.groups().get(next).identity() != 0)
                 .filter(_ -> earlier.groups().get(next).everyone().stream()
                         .allMatch(node -> now.node(node).isPresent()))
+                .filter(split -> earlier.groups().get(split.getParent()).identity()
+                        == now.groups().get(split.getParent()).identity())
                 // A parent that has only just come back cannot be asked yet, and its children are no less needed.
                 .filter(split -> split.getParent() > now.openShards() || parentCountsOn.test(split))
                 .map(split -> withNeededOf(
                         earlier,
                         now.withGroups(append(now.groups(), earlier.groups().get(next)), now.openShards())
-                                .withSplits(new ShardSplits(append(now.splits().all(), split)))))
+                                .withSplits(new ShardSplits(append(now.splits().all(), split))),
+                        parentCountsOn))
                 .orElse(now);
     }
 
