@@ -10,8 +10,10 @@ import io.tallyhouse.query.engine.syntax.TypeProbe.Typed;
 import io.tallyhouse.query.engine.syntax.ValueType.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Puts each written cast of text to a date or a time behind its {@link TextCasts check}. A value that is no text is left alone. */
@@ -125,10 +127,14 @@ final class TimeCasts {
         if (literal.isObject() && !literal.path("text").asText().matches("(?is).*(date|time|\\\\u).*")) {
             return List.of();
         }
+        Set<JsonNode> parameters = structure.findValues("lhs").stream()
+                .flatMap(lambda -> firstNames(lambda).stream())
+                .collect(Collectors.toSet());
         RefusedForms.refuseIf(
-                structure.findValue("column_names") != null,
+                !parameters.containsAll(firstNames(structure)),
                 "a structure of JSON that is given by a name; write it out");
         String type = duckDb.apply("SELECT typeof(from_json('null', %s))".formatted(text.operand(structure)));
+        TypeLimits.check(List.of(type));
         List<String> times = new ArrayList<>();
         String asText = TIME_IN_TYPE.matcher(type).replaceAll(part -> {
             if (part.group(1) == null) {
@@ -141,6 +147,10 @@ final class TimeCasts {
                 .map(check -> "tallyhouse_no_%s_in(%s, to_json(%s))"
                         .formatted(check, text.operand(structure), Sql.string(asText)))
                 .toList();
+    }
+
+    private static List<JsonNode> firstNames(JsonNode expression) {
+        return Lists.transform(expression.findValues("column_names"), names -> names.path(0));
     }
 
     private static boolean isRead(ValueType given, JsonNode cast, ValueType target) {
