@@ -302,10 +302,40 @@ These are single runs on 32 quiet cores, each on another host and with another s
 **Why the last were last.** In the second column, the first three timed seconds had p99s of 64, 221 and 141 ms, and no later second had over 43. No safepoint was that long, and we did not find the cause.
 In the burst about twenty threads wait for a core while four cores idle. Each node is confined to twelve cores, and the kernel often wakes a thread on a busy one.
 
+## Release 0.7.0 against 0.6.0
+
+The same command ran alternately on 32 cores, as root, in this order, with a new seed each time. The new side is `60b174e0`. Every run passed its check, and no native write was missed. Times are in ms unless they say otherwise.
+
+| build | cores stolen | commit of one file, p50 and p99 | worst 10 s | whole write | CPU | engines, p50 and p99 | missed | readers' p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0.6.0 | 0.02 | 5.4; 48 | 97 | 23; 261 | 4.03 | 12.8; 26.8 s | none | 20.7 s |
+| new | 0.01 | 3.9; 59 | 134 | 27; 434 | 4.01 | 14.6; 28.2 s | none | 0.67 s |
+| 0.6.0 | 0.08 | 6.0; 71 | 126 | 24; 281 | 3.84 | 9.7; 21.8 s | none | 17.9 s |
+| new | 0.04 | 4.4; 32 | 82 | 30; 391 | 4.10 | 15.1; 30.0 s | 1,028 of 8,889 | 20.7 s |
+| 0.6.0 | 0.01 | 5.3; 60 | 114 | 21; 268 | 3.91 | 10.7; 22.9 s | none | 17.9 s |
+| new | 0.00 | 3.6; 20 | 31 | 22; 370 | 3.99 | 12.3; 24.7 s | none | 0.36 s |
+| the limit | | 1; 1 | 1 | 2; 20 | 1 | 0.01 s | | 0.003 s |
+
+| cores in 6 s of the burst | 0.6.0 | new |
+|---|---|---|
+| idle | 3.6 to 4.0 | 3.5 to 3.9 |
+| the generator | 5.8 to 5.9 | 5.4 to 5.6 |
+| long work | 3.6 to 3.8 | 3.3 to 3.6 |
+| HTTP loops | 3.0 to 3.1 | 3.3 to 3.4 |
+| appliers | 1.6 to 1.8 | 1.7 to 1.8 |
+| RocksDB's compactions | 1.2 to 1.8 | 1.5 to 2.3 |
+| Raft | 0.8 to 1.0 | 1.1 to 1.2 |
+
+The median commit is 30% quicker. A typical second's p99 fell from about 17 to 10 ms before the burst, and from about 40 to 21 in it. The whole run's p99 halved at the median of the runs, but the ranges overlap, and **every target is missed.**
+
+**Two things got worse.** The whole write's p99 rose by half, which is the price of [pacing uploads](commits-first.md). The burst drains more slowly, and once passed the 30 s for which loads may wait. We did not separate that cause.
+We suspect the commits' higher priority: long work got about 8% fewer cores, while HTTP and Raft, which now make smaller batches, got half a core more. The readers' gain is the generator's, whose readers now have a credential that only reads.
+
 ## What stands in the way
 
-- **The profile is flat, and the rewritten fronts are a seventh of it.** The store, RocksDB, applying and Raft take 2.4 cores of a server, and the kernel has a third of all CPU. One log for the store and Raft has not been built, and [a commit still passes eight wake-ups](after-the-tick.md).
-- **The largest tables are still rendered by the request that asks for them.** One busy table's readers all meet on its leader.
-- **A burst of engines still takes almost 30 s on one machine,** while the nodes use 20 of its 32 cores. [The width of long work](engine-visits.md#why-a-burst-drains-more-slowly-than-its-cpu-explains) is the suspect. [It has changed since,](engine-bursts.md) and so has the guard below.
+- **A few seconds of each run make its p99.** Each run of the new code had one to four seconds with a p99 over 75 ms, some before the burst and some in it. We did not find their cause. In the one such run whose safepoints we logged, none was that long.
+- **Threads wait for cores while others idle.** In a burst about twenty wait, and four cores idle. Each node is confined to twelve cores, which we did not try to undo.
+- **A burst of engines is bound by CPU,** at [about 17 ms a visit](cost-of-a-visit.md). It takes 25 to 30 s, which is too near the engines' patience. In a run of smaller bursts, six places for long work drained them two fifths faster, at a cost to commits that the noise hid.
+- **The profile is flat.** [No method of ours has 4%,](commits-first.md#a-writes-cpu) and the largest are system calls. One log for the store and Raft has not been built, and [a commit still passes eight wake-ups](after-the-tick.md).
 - **The low priority gives way under this load.** Seven of nine servers ran long work at the usual priority for nearly the whole run, because [its guard](priorities.md) saw starvation.
 - **A tick's uploads** need [80 ms or more](upload-front.md) in the store alone, against 30 ms for the whole write.
