@@ -107,6 +107,8 @@ The first three bursts were mostly first visits, and the nodes grew warmer throu
 
 Six places drained a burst about two fifths faster, probably because a thread of low priority keeps its place while it waits for a core. What they cost a commit is lost in the noise of two bursts.
 
+**On 32 cores the release as a whole drains a burst more slowly than 0.6.0:** [a p99 of 25 to 30 s against 22 to 27](where-the-time-goes.md#release-070-against-060). The account above was taken earlier, before uploads were paced. We did not separate the causes.
+
 ## What stands in the way
 
 A p99 of 1 s needs 2,250 visits a second, which on a dozen spare cores is 5 ms for the nodes and the generator together. With a tenth of the history, and not counting the compilers, they still needed 17 and 4.6.

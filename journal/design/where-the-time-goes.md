@@ -331,6 +331,28 @@ The median commit is 30% quicker. A typical second's p99 fell from about 17 to 1
 **Two things got worse.** The whole write's p99 rose by half, which is the price of [pacing uploads](commits-first.md). The burst drains more slowly, and once passed the 30 s for which loads may wait. We did not separate that cause.
 We suspect the commits' higher priority: long work got about 8% fewer cores, while HTTP and Raft, which now make smaller batches, got half a core more. The readers' gain is the generator's, whose readers now have a credential that only reads.
 
+### At 7,500 writes a second
+
+This is the same command with `--rate 7500`, on `cf39d874` and `60b174e0` in turn. There was time for **only two runs of each.** All four passed their check. The target is that nothing is refused and a commit's p99 is 50 ms, and **both releases miss it, since the machine is overloaded.**
+
+| | 0.6.0, runs 1; 2 | 0.7.0, runs 1; 2 |
+|---|---|---|
+| cores stolen | **1.30**; under 0.01 | 0.07; under 0.01 |
+| acknowledged a second | 5,133; 6,555 | 6,751; 6,509 |
+| timed writes that failed, of about 450,000 | 59,585; 6,984 | 1,841; 133 |
+| writes refused as overload, with the warm-up | 1,920; 3,581 | none; none |
+| a commit's p50, ms | 58; 44 | 22; 20 |
+| its p99, ms | over 1% failed in both | 246; 175 |
+| a whole write's p50, ms | 1,836; 446 | 395; 307 |
+| its p99, s | over 1% failed in both | 25.5; 23.6 |
+| engines that failed, of about 13,500 | 72%; 63% | 68%; 66% |
+| readers' loads that failed | 38%; 9% | 5%; 8% |
+| CPU for a write, ms | 3.95; 3.20 | 3.29; 3.22 |
+| cores idle; of long work; of the generator | 3.1, 2.2, 6.3; 3.0, 2.4, 6.0 | 3.4, 2.2, 4.6; 2.9, 2.3, 5.1 |
+
+Both acknowledged about 6,500 a second when the host was quiet, so the backlog grew. This release refused no write for load, and the wait went to uploads instead.
+Its failed writes waited 30 s in the generator for a connection, or came so late that the benchmark's keys, which last 30 s, were too old. So its commit's p99 does not mean that it carries this load.
+
 ## What stands in the way
 
 - **A few seconds of each run make its p99.** Each run of the new code had one to four seconds with a p99 over 75 ms, some before the burst and some in it. We did not find their cause. In the one such run whose safepoints we logged, none was that long.
